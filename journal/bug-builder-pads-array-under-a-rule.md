@@ -1,5 +1,7 @@
 # A short list is padded with zeros, if the outer code has a rule about the items
 
+**Closed** by [the rules for a builder's arguments](builders-arguments.md).
+
 **Open.** Two fixes were tried, and both were undone because they [refused sound lists](bug-sound-lists-refused.md).
 
 **Found by.** An independent tester (a model), in the area of clients and connectors.

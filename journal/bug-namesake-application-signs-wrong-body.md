@@ -1,5 +1,7 @@
 # Plain `harbor` encoded for a builder's application as for the built-in one of that name
 
+**Closed** by [the rules for a builder's arguments](builders-arguments.md).
+
 **Found by.** An independent tester (a model), by reading, in the area of the clients and connectors.
 
 **How it showed.** A builder's `payments` had a `pay` with the amount before the account. `harbor tx call pay` signed the account first.

@@ -50,7 +50,7 @@ type vector struct {
 	Field     string          `json:"field,omitempty"`
 }
 
-var update = flag.Bool("update", false, "write testdata/vectors.json, which the TypeScript client's tests read too")
+var update = flag.Bool("update", false, "write the files that the TypeScript client and its tests read")
 
 func TestADescriptionEncodesAsTheGoTypeDoesOrNamesTheField(t *testing.T) {
 	described, all := schema.OfArguments[move](), []vector{}

@@ -45,17 +45,18 @@ export class AfterFailedError extends Error {
   }
 }
 
-/** A proven and final no: the transaction succeeded, but its ledger was taken over from an earlier block. */
+/** A proven and final no: the transaction succeeded, but the provider has ended its ledger at an earlier block. */
 export class UndoneError extends Error {
   override readonly name = "UndoneError";
 
   constructor(
     readonly id: string,
-    /** The id of the ledger that took over. */
-    readonly successor: number,
+    /** The id of the ledger that took over, if one has. */
+    readonly successor?: number,
   ) {
+    const cause = successor ? `ledger ${successor} took over from` : "its ledger was ended at";
     super(
-      `transaction ${id} was undone, since ledger ${successor} took over from an earlier block; it is safe to sign a new one there`,
+      `transaction ${id} was undone, since ${cause} an earlier block; it is safe to sign a new one on the successor`,
     );
   }
 }

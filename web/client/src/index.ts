@@ -1,6 +1,9 @@
 // A client that verifies what nodes tell it. docs/typescript.md is the guide.
 
-export type { Application } from "./application.js";
+export type { Deposit } from "./application/deposit.js";
+export * from "./application/operations.js";
+export { ArgumentError, type Description, describedOperation, type Type } from "./application/schema.js";
+export { type Transfer, type TransferStatus, transferAt, transferOf } from "./application/transfers.js";
 export { formatAddress, parseAddress } from "./chain/address.js";
 export { Writer } from "./chain/codec.js";
 export type { Certificate, Domain, Header, SignedHeader } from "./chain/header.js";
@@ -8,15 +11,15 @@ export { Key } from "./chain/key.js";
 export type { Event } from "./chain/result.js";
 export type { Validator } from "./chain/set.js";
 export { type Draft, type Operation, parseTransaction, sign, type Transaction } from "./chain/transaction.js";
-export { Client, type Profile } from "./client.js";
-export type { Deposit } from "./deposit.js";
+export { Client } from "./client.js";
 export * from "./errors.js";
-export type { EventOptions, EventPage } from "./events.js";
-export type { Cancellable, Ledger } from "./ledger.js";
-export type { Checkpoint } from "./light.js";
-export type { NodeOptions } from "./nodes.js";
-export * from "./operations.js";
-export type { PlacedEvent } from "./placed.js";
-export type { Receipt } from "./receipt.js";
-export { ArgumentError, type Description, describedOperation, type Type } from "./schema.js";
-export { type Transfer, type TransferStatus, transferAt, transferOf } from "./transfers.js";
+export type { Application } from "./ledger/application.js";
+export type { EventOptions, EventPage } from "./ledger/events.js";
+export type { Ledger } from "./ledger/ledger.js";
+export type { PlacedEvent } from "./ledger/placed.js";
+export type { Checkpoint } from "./light/checkpoint.js";
+export type { Receipt } from "./light/receipt.js";
+export type { Standing } from "./light/standing.js";
+export type { NodeOptions } from "./nodes/nodes.js";
+export type { Cancellable } from "./nodes/waiting.js";
+export type { Profile } from "./standing/profile.js";

@@ -22,6 +22,7 @@ import {
   AfterFailedError,
   assets,
   Client,
+  type Description,
   ExpiredError,
   items,
   Key,
@@ -33,6 +34,7 @@ import {
   type Profile,
   pay,
   type Receipt,
+  sign,
   sponsor,
   stake,
   transferOf,
@@ -106,7 +108,7 @@ test("a founder opens an account and pays its fee, and the player acts by name",
   const [arcade, player] = [await open("arcade"), Key.generate()];
   const game = await arcade.application();
   const mint = game.operation("mint", { item: 7, attributes: { rarity: "epic", kind: "sword" } });
-  assert.deepEqual(mint, items.mint(7, { attributes: { rarity: "epic", kind: "sword" } }));
+  assert.deepEqual({ ...mint, builtIn: true }, items.mint(7, { attributes: { rarity: "epic", kind: "sword" } }));
   assert.throws(() => game.operation("give", { item: player.address, to: 7 }), {
     name: "ArgumentError",
     field: "item",
@@ -150,8 +152,30 @@ test("nodes without a third of the power cannot change what an operation's field
       }
     });
   const game = await (await open("tessel", swapping(2))).application();
-  assert.deepEqual(game.operation("sell", { price: 2, item: 1 }), items.sell(1, 2));
+  assert.deepEqual(game.operation("sell", { price: 2, item: 1 }).body, items.sell(1, 2).body);
   await assert.rejects((await open("tessel", swapping(4))).application(), /only by 1000000 of 4000000/);
+});
+
+test("a built-in operation that the ledger reads differently is neither signed nor sent", async () => {
+  const { domain } = await open("tessel");
+  // This stands for a builder's ledger: half of the power signs a `sell` that takes the price first.
+  const builders = lying("GetApplication", GetApplicationResponseSchema, (answer) => {
+    const description: Description = JSON.parse(answer.descriptionJson);
+    description.operations.find(({ name }) => name === "sell")?.arguments.fields?.reverse();
+    answer.descriptionJson = JSON.stringify(description);
+    const signed = new Writer().hash(domain.network).uint(domain.ledger_id).string(answer.descriptionJson);
+    answer.endorsements = ["v0", "v1"].map((validator) => {
+      const key = new Key(devnet.read("devnet", validator, "signing", "1.key"));
+      const signature = Buffer.from(key.sign(digestOf("description", signed.finish()))).toString("hex");
+      return create(EndorsementSchema, { key: key.publicKey, signature });
+    });
+  });
+  const [market, operations] = [await open("tessel", builders), [items.sell(7, 500)]];
+  const refusal = { name: "ArgumentError", message: /takes \{"price": uint64, "item": uint64\}/ };
+  await assert.rejects(market.sign(alice, { operations }), refusal);
+  await assert.rejects(market.send(sign(domain, alice, { operations })), refusal);
+  await assert.rejects(market.sign(alice, { operations: [loans.borrow(1)] }), /has no operation "borrow"/);
+  assert.equal((await send(market, pay(alice.address, 1))).status, "succeeded");
 });
 
 test("a payment is saved once however often it is sent, and harbor verifies its receipt", async () => {
@@ -328,7 +352,7 @@ test("events come once each, from any cursor, and as they happen", async () => {
   }
 });
 
-test("nodes cannot leave out an event, change its memo, or rename a ledger", async () => {
+test("nodes cannot leave out an event, change its memo, or rename a ledger or its application", async () => {
   const hiding = lying("GetBlocks", GetBlocksResponseSchema, ({ blocks }) => {
     for (const block of blocks) block.results = block.results.slice(-1);
   });
@@ -339,13 +363,15 @@ test("nodes cannot leave out an event, change its memo, or rename a ledger", asy
     for (const tx of transactions) tx.raw = bytes;
   });
   await assert.rejects(eventsOf(await open("quill", rewording), alice.address), /false transaction/);
-  await assert.rejects(
-    open(
-      "quill",
-      lying("GetGenesis", GetGenesisResponseSchema, ({ genesis }) => Object.assign(genesis ?? {}, { name: "other" })),
-    ),
-    /false genesis/,
+  const renaming = lying("Query", QueryResponseSchema, (answer) => {
+    answer.proof = Buffer.from(Buffer.from(answer.proof).toString("latin1").replaceAll("quill", "other"), "latin1");
+  });
+  await assert.rejects(open("quill", renaming), /another state/);
+  const disguising = lying("GetGenesis", GetGenesisResponseSchema, ({ genesis }) =>
+    Object.assign(genesis?.terms ?? {}, { application: "items" }),
   );
+  const remembering = new Client({ ...profile, ledgers: { quill: { id: 1, slot: 1, height: 0 } } }, disguising);
+  await assert.rejects(send(await remembering.ledger(1), pay(alice.address, 1)), /false genesis/);
 });
 
 test("a dead entry node costs nothing but a retry", async () => {

@@ -3,18 +3,10 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, before, type TestContext, test } from "node:test";
-import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { GetBlocksResponseSchema, GetHeaderRequestSchema, GetStatusResponseSchema, shiftPort } from "../src/api.js";
-import { Writer } from "../src/chain/codec.js";
-import { digestOf } from "../src/chain/hash.js";
-import { hashHeader } from "../src/chain/header.js";
-import { findEnd } from "../src/ending.js";
-import { ClosingSchema } from "../src/gen/harbor/v1/ledger_pb.js";
-import { History } from "../src/history.js";
-import { Client, ExpiredError, Key, type Profile, pay, type Transaction } from "../src/index.js";
-import { Lineage } from "../src/lineage.js";
-import { Nodes } from "../src/nodes.js";
-import { Trust } from "../src/trust.js";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { GetBlocksResponseSchema, GetHeaderRequestSchema } from "../src/api.js";
+import { Client, ExpiredError, Key, type Profile, parseTransaction, pay, type Transaction } from "../src/index.js";
+import { Provider } from "../src/standing/provider.js";
 import { Devnet, eventually } from "./devnet.js";
 import { answer, silence } from "./stubs.js";
 
@@ -22,68 +14,20 @@ const devnet = new Devnet();
 let profile: Profile;
 let saved: Transaction;
 let lost: Transaction;
+let whileHalted: string;
 
-/** Sends through nodes that show the true closings of only so many keys, which are first those given. */
-async function send(tx: Transaction, closers: number, first: string[] = []) {
-  const shown = new Set(first);
-  const hiding: typeof fetch = async (url, init) => {
-    const response = await fetch(url, init);
-    if (!String(url).endsWith("/GetStatus") || !response.ok) return response;
-    const status = fromBinary(GetStatusResponseSchema, new Uint8Array(await response.arrayBuffer()));
-    for (const closing of status.node?.closings ?? []) {
-      if (shown.size < closers) shown.add(closing.key);
-      if (!shown.has(closing.key)) closing.signature = new Uint8Array(64);
-    }
-    return answer(toBinary(GetStatusResponseSchema, status));
-  };
-  return (await new Client(profile, { fetch: hiding, patienceMs: 4000 }).ledger(2)).send(tx);
+/** Sends stored bytes from a new client, to which some of the provider's nodes give no answer. */
+async function send({ network, bytes }: Transaction, frozen: readonly string[] = [], signal?: AbortSignal) {
+  const freezing: typeof fetch = (url, init) =>
+    frozen.includes(new URL(String(url)).origin) ? silence(init) : fetch(url, init);
+  const tessel = await new Client(profile, { fetch: freezing, patienceMs: 4000 }).ledger(2);
+  return tessel.send(parseTransaction(network, bytes.slice()), { signal });
 }
 
-/** Returns what gives each ledger's source, by its id. */
-function sourcesThrough(through: typeof fetch) {
-  const nodesAt = (slot: number) =>
-    new Nodes(
-      `slot ${slot}`,
-      profile.providers.flatMap((url) => shiftPort(url, slot) ?? []),
-      { fetch: through },
-    );
-  const trust = new Trust(profile.checkpoint, 0, nodesAt(0));
-  return (id: number) => {
-    const history = new History({ network: profile.network, ledger_id: id }, trust);
-    return { id, name: `ledger ${id}`, nodes: nodesAt(id), history };
-  };
+function setClockBack(t: TestContext, lagMs: number): void {
+  const now = Date.now;
+  t.mock.method(Date, "now", () => now() - lagMs);
 }
-
-/** Gives a new client's view of the retired ledger, with a slow clock and one node of the provider frozen. */
-function withFrozenProviderNode(t: TestContext) {
-  const [frozen = "", now, schedule] = [profile.providers.at(-1), Date.now, setTimeout];
-  let [underWay, answeredAt] = [0, 0];
-  const freezing: typeof fetch = async (url, init) => {
-    if (String(url).startsWith(frozen)) return silence(init);
-    underWay++;
-    try {
-      const response = await fetch(url, init);
-      return new Response(await response.arrayBuffer(), response);
-    } finally {
-      [underWay, answeredAt] = [underWay - 1, performance.now()];
-    }
-  };
-  // Only the frozen node uses up the 2 s of a brief look-up. A busy machine's slow answers start them again.
-  const patiently = (expire: (...values: unknown[]) => void, ms: number, ...values: unknown[]) => {
-    const isBusy = () => ms === 2000 && (underWay > 0 || performance.now() - answeredAt < 1000);
-    const timer: NodeJS.Timeout = schedule(() => (isBusy() ? timer.refresh() : expire(...values)), ms);
-    return timer;
-  };
-  t.mock.method(globalThis, "setTimeout", patiently);
-  t.mock.method(Date, "now", () => now() - 600_000);
-  const sourceOf = sourcesThrough(freezing);
-  return { tessel: sourceOf(2), lineage: new Lineage(sourceOf(0), async (id) => sourceOf(id)) };
-}
-
-const outcomeOf = (tx: Transaction, closers: number, first?: string[]) =>
-  send(tx, closers, first).catch((error: unknown) => error);
-const expires = (closers: number, first?: string[]) =>
-  eventually("it is proven expired", async () => (await outcomeOf(lost, closers, first)) instanceof ExpiredError);
 
 before(async () => {
   // The last blocks are read after a rotation of keys, which must not race the release of the old ones.
@@ -103,15 +47,38 @@ before(async () => {
   await tessel.send(saved);
   await devnet.run("harbor-lab fault relay-stop --ledger tessel");
   lost = await payment();
+  await eventually("it halts", async () => (await tessel.statusUnverified()).state === "halted");
+  whileHalted = (await tessel.standing()).state;
   await devnet.retire("tessel");
   await eventually("its time has passed", async () => Date.now() > lost.expiryMs);
+  await eventually("its end is recorded", async () => (await tessel.standing()).state === "ended");
 });
 after(() => devnet.remove());
 
-test("a quorum that has closed a retired ledger decides its last transactions, and half does not", async () => {
-  await expires(3);
-  assert.equal((await send(saved, 3)).status, "succeeded");
-  assert.ok(!((await outcomeOf(lost, 2)) instanceof ExpiredError));
+test("a halted ledger stands still, and the provider then records that block as its last", async () => {
+  assert.equal(whileHalted, "stopped");
+  const tessel = await new Client(profile).ledger("tessel");
+  const { header, certificate } = await tessel.header();
+  assert.deepEqual(await tessel.standing(), { state: "ended", height: header.height, hash: certificate.block });
+  await assert.rejects(tessel.events({ after: `${header.height + 2}:0@2` }).next(), /what followed was undone/);
+});
+
+test("the record of a retired ledger's end decides its last transactions", async () => {
+  await assert.rejects(send(lost), ExpiredError);
+  assert.equal((await send(saved)).status, "succeeded");
+});
+
+test("without the provider they are undecided, also to a clock that shows the time of the last block", async (t) => {
+  const { header } = await (await new Client(profile).ledger(2)).header();
+  setClockBack(t, Date.now() - Date.parse(header.time));
+  await Promise.all([
+    assert.rejects(
+      send(lost, profile.providers, AbortSignal.timeout(8000)),
+      (error) => !(error instanceof ExpiredError),
+    ),
+    assert.rejects(send(saved, profile.providers), { name: "UndecidedError" }),
+    assert.rejects(send(saved, profile.providers, new AbortController().signal), { name: "UndecidedError" }),
+  ]);
 });
 
 test("events do not end early where the last blocks cannot be had, and a certificate shows them", async () => {
@@ -137,87 +104,49 @@ test("events do not end early where the last blocks cannot be had, and a certifi
   await assert.rejects(readAll, new RegExp(`lacks block ${last}`));
 });
 
-test("closings prove no end at a block that another is certified to follow, or below one that the provider has read", async () => {
-  const tessel = await new Client(profile).ledger(2);
-  const { height: last } = (await tessel.header()).header;
-  const tesselPorts = new Set(profile.providers.map((url) => String(Number(new URL(url).port) + 2)));
-  const endWhere = async (showsLast: boolean, closedAt = last - 1) => {
-    const early = (await tessel.header(closedAt)).header;
-    const digest = digestOf("closing", new Writer().hash(early.network).uint(2).hash(hashHeader(early)).finish());
-    const closingEarly: typeof fetch = async (url, init) => {
-      if (!tesselPorts.has(new URL(String(url)).port)) return fetch(url, init);
-      if (String(url).endsWith("/GetHeader")) {
-        const request = fromBinary(GetHeaderRequestSchema, init?.body as Uint8Array);
-        if (!request.height || !showsLast) request.height = BigInt(closedAt);
-        return fetch(url, { ...init, body: toBinary(GetHeaderRequestSchema, request) });
-      }
-      const response = await fetch(url, init);
-      if (!String(url).endsWith("/GetStatus") || !response.ok) return response;
-      const status = fromBinary(GetStatusResponseSchema, new Uint8Array(await response.arrayBuffer()));
-      const { node = assert.fail("the status names no node") } = status;
-      const key = new Key(devnet.read("devnet", node.validator, "signing", "1.key"));
-      node.closings = [create(ClosingSchema, { key: key.publicKey, signature: key.sign(digest) })];
-      return answer(toBinary(GetStatusResponseSchema, status));
-    };
-    const sourceOf = sourcesThrough(closingEarly);
-    return findEnd(sourceOf(2), new Lineage(sourceOf(0), async (id) => sourceOf(id)));
+test("a frozen node of the provider hides no end from a slow clock, before or after a rotation of keys", async (t) => {
+  const check = async () => {
+    setClockBack(t, 600_000);
+    for (const frozen of [profile.providers.slice(0, 1), profile.providers.slice(-1)]) {
+      await assert.rejects(send(lost, frozen), ExpiredError);
+    }
+    t.mock.restoreAll();
   };
-  assert.equal(await endWhere(false), last - 1);
-  assert.equal(await endWhere(true), undefined);
-  const provider = await new Client(profile).ledger(0);
-  const { reported_height } = await provider.queryUnverified<{ reported_height: number }>("ledger", { id: 2 });
-  assert.equal(await endWhere(false, reported_height), reported_height);
-  assert.equal(await endWhere(false, reported_height - 1), undefined);
-});
-
-test("a frozen node of the provider hides no ledger's end from a slow clock", async (t) => {
-  const { height: last } = (await (await new Client(profile).ledger(2)).header()).header;
-  const { tessel, lineage } = withFrozenProviderNode(t);
-  assert.equal(await findEnd(tessel, lineage), last);
-});
-
-test("a validator that has changed its key counts as a closer only once both keys have signed", async () => {
+  await check();
   const keysOf = ({ checkpoint }: Profile) => checkpoint.validators.map(({ key }) => key);
   const old = keysOf(profile);
   for (const validator of ["v0", "v1", "v2"]) {
     await new Devnet(join(devnet.home, "devnet", validator)).run("harbor validator rotate-key");
   }
-  const fresh = () => keysOf(profile).filter((key) => !old.includes(key));
   await eventually("the checkpoint has the new keys", async () => {
     await devnet.run("harbor balance alice --ledger provider");
     profile = JSON.parse(devnet.read("profile.json"));
-    return fresh().length === 3;
+    return keysOf(profile).filter((key) => !old.includes(key)).length === 3;
   });
-  await expires(0, [...old, ...fresh()]);
-  assert.ok(!((await outcomeOf(lost, 0, old)) instanceof ExpiredError), "the old keys may have nothing to lose");
-  assert.ok(!((await outcomeOf(lost, 0, keysOf(profile))) instanceof ExpiredError), "the new ones had no seat");
+  await check();
 });
 
-test("a successor decides them with no such signature", async () => {
+test("a successor changes neither answer", async () => {
   await devnet.proposeSuccessor("tessel");
   await devnet.approveSuccessor("tessel");
-  await expires(0);
-  assert.equal((await send(saved, 0)).status, "succeeded");
+  await assert.rejects(send(lost), ExpiredError);
+  assert.equal((await send(saved)).status, "succeeded");
 });
 
-test("a payment in a block past the handover is undone", async (t) => {
-  const { height } = await send(saved, 0);
-  t.mock.method(Lineage.prototype, "endOf", async () => ({ takeover: { successor: 3, lastHeight: height - 1 } }));
-  await assert.rejects(send(saved, 0), { name: "UndoneError", successor: 3 });
-});
-
-test("a payment past the handover is undone also to a clock that shows the time of the last block", async (t) => {
-  const ledger = await new Client(profile).ledger(2);
-  const [{ header }, now] = [await ledger.header(), Date.now];
-  const lagMs = now() - Date.parse(header.time);
-  t.mock.method(Date, "now", () => now() - lagMs);
-  t.mock.method(Lineage.prototype, "endOf", async () => ({ takeover: { successor: 3, lastHeight: 1 } }));
-  await assert.rejects(ledger.send(saved), { name: "UndoneError", successor: 3 });
-});
-
-test("a payment on a stopped ledger is undecided while the provider cannot say whether it was undone", async (t) => {
-  t.mock.method(Lineage.prototype, "endOf", () => Promise.reject(new Error("silence")));
-  await assert.rejects(send(saved, 0), { name: "UndecidedError" });
+test("a payment past the end is undone, whatever the clock shows, and with or without a signal or a successor", async (t) => {
+  const [{ height }, { header }] = [await send(saved), await (await new Client(profile).ledger(2)).header()];
+  for (const successor of [3, undefined]) {
+    t.mock.method(Provider.prototype, "record", async () => ({
+      state: "retired",
+      successor,
+      end: { height: height - 1 },
+    }));
+    await assert.rejects(send(saved), { name: "UndoneError", successor });
+    setClockBack(t, Date.now() - Date.parse(header.time));
+    await assert.rejects(send(saved), { name: "UndoneError", successor });
+    await assert.rejects(send(saved, [], new AbortController().signal), { name: "UndoneError", successor });
+    t.mock.restoreAll();
+  }
 });
 
 test("a follower by id reads a retired ledger whose name has passed to a stranger, and one by name is told", async () => {
@@ -236,13 +165,8 @@ test("a follower by id reads a retired ledger whose name has passed to a strange
 });
 
 test("a frozen node of the provider hides no takeover from a slow clock", async (t) => {
-  const { tessel, lineage } = withFrozenProviderNode(t);
-  await lineage.lookForSuccessor(tessel);
-  assert.ok(tessel.history.isTakenOver);
-});
-
-const knownIssue = { todo: "journal/bug-slow-clock-frozen-node-hides-end.md" };
-test("a frozen node of the provider hides no end from a slow clock after a rotation of keys", knownIssue, async (t) => {
-  const { tessel, lineage } = withFrozenProviderNode(t);
-  assert.notEqual(await findEnd(tessel, lineage), undefined);
+  setClockBack(t, 600_000);
+  const freezing: typeof fetch = (url, init) =>
+    String(url).startsWith(profile.providers[0] ?? "") ? silence(init) : fetch(url, init);
+  assert.equal((await (await new Client(profile, { fetch: freezing }).ledger(2)).standing()).successor, 3);
 });

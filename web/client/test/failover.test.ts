@@ -4,13 +4,12 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { connect, GetStatusResponseSchema, ProgressSchema, QueryResponseSchema } from "../src/api.js";
-import { History } from "../src/history.js";
-import { Key, pay, sign, UndecidedError, UnreachableError } from "../src/index.js";
-import { parseDistinct } from "../src/json.js";
-import { Ledger } from "../src/ledger.js";
-import { Lineage } from "../src/lineage.js";
-import { Nodes } from "../src/nodes.js";
-import type { Trust } from "../src/trust.js";
+import { parseDistinct } from "../src/chain/json.js";
+import { Key, parseTransaction, pay, sign, UndecidedError, UnreachableError } from "../src/index.js";
+import { Ledger } from "../src/ledger/ledger.js";
+import { Nodes } from "../src/nodes/nodes.js";
+import { Catalog } from "../src/standing/catalog.js";
+import type { Trust } from "../src/verify/trust.js";
 import { answer, silence } from "./stubs.js";
 
 type Conduct = (call: string, init?: RequestInit) => Promise<Response>;
@@ -32,13 +31,11 @@ function nodesOf(conducts: Conduct[], patienceMs?: number): Nodes {
 
 function ledgerOf(conducts: Conduct[], patienceMs?: number): Ledger {
   // These nodes send no header, so nothing is verified.
-  const source = {
-    id: 1,
-    name: "quill",
-    nodes: nodesOf(conducts, patienceMs),
-    history: new History(domain, {} as Trust),
-  };
-  return new Ledger(source, new Lineage(source, () => assert.fail()));
+  const nodes = nodesOf(conducts, patienceMs);
+  const trust = { checkpoint: { network: domain.network } } as Trust;
+  const ledgers = { quill: { id: 1, slot: 1, height: 0 } };
+  const catalog = new Catalog({ ledgers }, trust, (name) => (name === "quill" ? nodes : new Nodes(name, [], {})));
+  return new Ledger(catalog.lastHolder("quill") ?? assert.fail(), catalog);
 }
 
 const serving =
@@ -71,8 +68,8 @@ function sendTo(...conducts: Conduct[]) {
         return conduct(call, init);
       },
   );
-  const tx = sign(domain, key, { operations: [pay(key.address, 1)], maxFee: 1 });
-  return ledgerOf(counted).send(tx, { signal: stopper.signal });
+  const { bytes } = sign(domain, key, { operations: [pay(key.address, 1)], maxFee: 1 });
+  return ledgerOf(counted).send(parseTransaction(domain.network, bytes), { signal: stopper.signal });
 }
 
 test("a payment is not called refused while a node that gave no answer may hold it", async () => {
@@ -140,4 +137,15 @@ test("an empty account is refused, and does not mean everyone's events", async (
       .next(),
     /is not an address/,
   );
+});
+
+test("a proxy that names a time to retry gets no call before then", async (t) => {
+  let [now, calls] = [0, 0];
+  t.mock.method(performance, "now", () => now);
+  const limiting = async () =>
+    ++calls > 1 ? serving(1)("GetStatus") : new Response("", { status: 429, headers: { "Retry-After": "2" } });
+  const node = connect("http://node.invalid", limiting);
+  for (now of [0, 1999]) await assert.rejects(node.getStatus({}), /HTTP status 429/);
+  now = 2000;
+  assert.deepEqual([(await node.getStatus({})).ledgerId, calls], [1, 2]);
 });

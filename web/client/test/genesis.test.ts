@@ -2,9 +2,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Code, ConnectError } from "@connectrpc/connect";
 import type { Domain } from "../src/chain/header.js";
-import { History } from "../src/history.js";
-import type { Attempt } from "../src/nodes.js";
-import type { Trust } from "../src/trust.js";
+import type { Attempt } from "../src/nodes/nodes.js";
+import { History } from "../src/verify/history.js";
+import type { Trust } from "../src/verify/trust.js";
 
 test("a genesis is proven by the chain of headers if a node has not fetched the first block", async () => {
   const absent = new ConnectError("this node has not fetched block 1 yet", Code.Unavailable);

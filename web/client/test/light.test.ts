@@ -2,15 +2,24 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { GetHeaderRequestSchema, GetHeaderResponseSchema, GetValidatorsResponseSchema } from "../src/api.js";
+import {
+  GetHeaderRequestSchema,
+  GetHeaderResponseSchema,
+  GetStandingRequestSchema,
+  GetStandingResponseSchema,
+  GetStatusResponseSchema,
+  GetValidatorsResponseSchema,
+} from "../src/api.js";
 import { type Certificate, commitDigest, type Header, hashHeader, type SignedHeader } from "../src/chain/header.js";
 import { Key } from "../src/chain/key.js";
 import { ValidatorSet } from "../src/chain/set.js";
 import { Client } from "../src/client.js";
-import { advance, type Checkpoint, OldSetError, verifyLiable } from "../src/light.js";
-import { Nodes } from "../src/nodes.js";
-import { Trust } from "../src/trust.js";
-import { answer, collectGarbage, silence } from "./stubs.js";
+import { advance, type Checkpoint, OldSetError, verifySet } from "../src/light/checkpoint.js";
+import { Nodes } from "../src/nodes/nodes.js";
+import { Provider } from "../src/standing/provider.js";
+import { History } from "../src/verify/history.js";
+import { Trust } from "../src/verify/trust.js";
+import { answer } from "./stubs.js";
 
 const zeros = "00".repeat(32);
 const network = "ab".repeat(32);
@@ -77,6 +86,7 @@ for (let height = 1; height < 15; height++) {
   );
 }
 const fetchHeader = async (height: number) => provider[height - 1] ?? assert.fail(`there is no header ${height}`);
+const consumer = { domain: { network, ledger_id: 1 } };
 const noProvider = () => Promise.reject(new Error("the provider was needed"));
 const checkpointAt = (height: number): Checkpoint => ({
   network,
@@ -93,17 +103,15 @@ test("signers with over a third of the trusted set are believed alone, and exact
   );
 });
 
-test("a set that was replaced is followed forward through the provider, and back only to the horizon", async () => {
+test("a set that was replaced is followed forward through the provider, and never back", async () => {
   assert.deepEqual(
     await advance(checkpointAt(0), 1, certify(6, { provider_height: 12 }), fetchHeader),
     checkpointAt(12),
   );
   const old = certify(0, { provider_height: 2 });
   await assert.rejects(advance(checkpointAt(12), 1, old, fetchHeader), OldSetError);
-  await verifyLiable(checkpointAt(12), old, 2, fetchHeader);
-  await assert.rejects(verifyLiable(checkpointAt(12), old, 3, fetchHeader), /no longer liable/);
-  const misdated = certify(0, { provider_height: 7 });
-  await assert.rejects(verifyLiable(checkpointAt(12), misdated, 3, fetchHeader), /not the provider's set/);
+  await verifySet(checkpointAt(12), old.signers, 2, fetchHeader);
+  await assert.rejects(verifySet(checkpointAt(12), old.signers, 7, fetchHeader), /not the provider's set/);
 });
 
 test("a hand-over does not make its old set look young", async () => {
@@ -156,43 +164,57 @@ function answerOf(newest: SignedHeader, url: string, request: Uint8Array, older 
   return answer(toBinary(GetHeaderResponseSchema, create(GetHeaderResponseSchema, { block: { header, certificate } })));
 }
 
-test("one honest node shows that a set has just been paid", async () => {
-  const headAt = (height: number, ageMs: number, matured_through: number) => {
-    const time = new Date(Date.now() - ageMs).toISOString();
-    return certify(firstAfter(14), { ledger_id: 0, height, provider_height: height - 1, time, matured_through });
-  };
-  const [before, now] = [headAt(15, 20_000, 0), headAt(35, 0, 9)];
-  const verifyAmong = (heads: SignedHeader[]) => {
-    const serving: typeof fetch = async (url, init) =>
-      answerOf(heads[Number(new URL(String(url)).port) - 1] ?? assert.fail(), String(url), init?.body as Uint8Array);
-    const nodes = new Nodes(
-      "provider",
-      heads.map((_, index) => `http://node.invalid:${index + 1}`),
-      { fetch: serving },
-    );
+test("only a proof of the provider's standing shows that a replaced set has not been paid", async () => {
+  const headAt = (height: number, matured_through: number, state = zeros) =>
+    certify(firstAfter(14), {
+      ledger_id: 0,
+      height,
+      provider_height: height - 1,
+      time: new Date().toISOString(),
+      matured_through,
+      state,
+    });
+  // With an empty trail, a block commits to a nonce by having it as its state.
+  type Head = (nonce?: string) => SignedHeader;
+  const unpaid: Head = (nonce) => headAt(15, 2, nonce);
+  const paid: Head = (nonce) => headAt(35, 3, nonce);
+  const replaying: Head = () => unpaid();
+  const verifyAmong = (heads: Head[]) => {
+    const serving: typeof fetch = async (address, init) => {
+      const [url, request] = [String(address), init?.body as Uint8Array];
+      const head = heads[Number(new URL(url).port) - 1] ?? assert.fail();
+      if (url.endsWith("/GetStatus"))
+        return answer(toBinary(GetStatusResponseSchema, create(GetStatusResponseSchema, { network })));
+      if (!url.endsWith("/GetStanding")) return answerOf(head(), url, request);
+      const shown = answerOf(head(fromBinary(GetStandingRequestSchema, request).nonce), url, new Uint8Array());
+      const { block } = fromBinary(GetHeaderResponseSchema, new Uint8Array(await shown.arrayBuffer()));
+      return answer(toBinary(GetStandingResponseSchema, create(GetStandingResponseSchema, { block })));
+    };
+    const urls = heads.map((_, index) => `http://node.invalid:${index + 1}`);
+    const isHopeless = heads.every((head) => head === replaying);
+    const nodes = new Nodes("provider", urls, { fetch: serving, patienceMs: isHopeless ? 500 : undefined });
+    const trust = new Trust(checkpointAt(12), 0, nodes);
+    const guarantor = new Provider({
+      id: 0,
+      name: "provider",
+      nodes,
+      history: new History({ network, ledger_id: 0 }, trust),
+    });
+    guarantor.tipOf = async () => undefined;
     const byFounders = certify(0, { provider_height: 2 });
-    return new Trust(checkpointAt(12), 0, nodes).verify(1, byFounders, () => Promise.reject(new Error("no link")));
+    return trust.verify({ ...consumer, guarantor }, byFounders, () => Promise.reject(new Error("no link")));
   };
-  const liars = Array.from({ length: 10 }, () => before);
-  // A provider that has just stopped looks the same.
-  await verifyAmong(liars);
-  await assert.rejects(verifyAmong([...liars, now]), /no longer liable/);
-  // To a slow clock all are from the future.
-  const early = Array.from({ length: 10 }, () => headAt(15, -280_000, 0));
-  await assert.rejects(verifyAmong([...early, headAt(35, -300_000, 9)]), /no longer liable/);
+  const liars = Array.from({ length: 10 }, () => replaying);
+  await verifyAmong([...liars, unpaid]);
+  await assert.rejects(verifyAmong([...liars, paid]), /no longer liable/);
+  await assert.rejects(verifyAmong(liars), /not shown to be liable/);
 });
 
-test("a frozen provider is waited for only briefly, also in a program whose garbage is collected", async (t) => {
-  collectGarbage(t);
-  let calls = 0;
-  const frozen: typeof fetch = (_, init) => {
-    calls++;
-    return silence(init);
-  };
-  const trust = new Trust(checkpointAt(12), 0, new Nodes("provider", ["http://node.invalid"], { fetch: frozen }));
+test("a header that its ledger links to a newer one needs no provider", async () => {
+  const trust = new Trust(checkpointAt(12), 0, new Nodes("provider", [], {}));
+  const guarantor = { isLiable: noProvider, tipOf: noProvider, renewCheckpoint: noProvider };
   const byFounders = certify(0, { provider_height: 2 });
-  await trust.verify(1, byFounders, async <T>() => byFounders.certificate.block as T);
-  assert.equal(calls, 1);
+  await trust.verify({ ...consumer, guarantor }, byFounders, async <T>() => byFounders.certificate.block as T);
 });
 
 test("a node of the provider that sends headers of a made-up set loses its turn", async () => {
@@ -208,13 +230,16 @@ test("a node of the provider that sends headers of a made-up set loses its turn"
       new Nodes("provider", ["http://liar.invalid", "http://true.invalid"], { fetch: serving }),
     );
   const trust = trustAt(0);
-  await trust.verify(1, certify(6, { provider_height: 12 }), noProvider);
+  await trust.verify(consumer, certify(6, { provider_height: 12 }), noProvider);
   assert.deepEqual(trust.checkpoint, checkpointAt(12));
-  await assert.rejects(trustAt(0).verify(1, certify(9, { provider_height: 12 }), noProvider), /not the provider's set/);
+  await assert.rejects(
+    trustAt(0).verify(consumer, certify(9, { provider_height: 12 }), noProvider),
+    /not the provider's set/,
+  );
 });
 
 test("a stored profile keeps the currencies that harbor has learned", () => {
-  const ledgers = { quill: { id: 4, slot: 1, height: 7, time, currency: 1 } };
+  const ledgers = { quill: { id: 4, slot: 1, height: 7, time, currency: 1, application: "payments" } };
   const { profile } = new Client({ network, checkpoint: checkpointAt(0), trust_for: "0s", providers: [], ledgers });
   assert.deepEqual(profile.ledgers?.quill, ledgers.quill);
 });

@@ -9,9 +9,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Code, connect, GetBlocksRequestSchema, GetBlocksResponseSchema, QueryResponseSchema } from "../src/api.js";
 import { CheckpointTooOldError } from "../src/errors.js";
-import { History } from "../src/history.js";
-import { Nodes } from "../src/nodes.js";
-import type { Trust } from "../src/trust.js";
+import { Nodes } from "../src/nodes/nodes.js";
+import { History } from "../src/verify/history.js";
+import type { Trust } from "../src/verify/trust.js";
 import { collectGarbage } from "./stubs.js";
 
 type Conduct = (response: ServerResponse) => unknown;

@@ -10,7 +10,7 @@ import { commitDigest, type Header, hashHeader } from "../src/chain/header.js";
 import { encodeResult, ResultTree } from "../src/chain/result.js";
 import { ValidatorSet } from "../src/chain/set.js";
 import { Client, Key, type Profile, pay, type Receipt } from "../src/index.js";
-import { makeReceipt } from "../src/receipt.js";
+import { makeReceipt } from "../src/light/receipt.js";
 import { Devnet, eventually } from "./devnet.js";
 
 const devnet = new Devnet();
@@ -142,5 +142,12 @@ test("a retired ledger that only they signed verifies from the provider's tip", 
 test("a profile recovers from a false height", async () => {
   const client = new Client({ ...(await freshProfile()), ledgers: { quill: { id: 1, slot: 1, height: 1e9 } } });
   const { header } = await (await client.ledger("quill")).header();
-  assert.deepEqual(client.profile.ledgers?.quill, { id: 1, slot: 1, height: header.height, time: header.time });
+  assert.deepEqual(client.profile.ledgers?.quill, {
+    id: 1,
+    slot: 1,
+    currency: 1,
+    application: "payments",
+    height: header.height,
+    time: header.time,
+  });
 });

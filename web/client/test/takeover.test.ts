@@ -7,7 +7,6 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { connect, GetHeaderRequestSchema, type QueryResponse, QueryResponseSchema, shiftPort } from "../src/api.js";
 import { Writer } from "../src/chain/codec.js";
 import { type Entry, provenEntries } from "../src/chain/state.js";
-import { History } from "../src/history.js";
 import {
   Client,
   type EventOptions,
@@ -20,9 +19,7 @@ import {
   transferOf,
   UnreachableError,
 } from "../src/index.js";
-import { Lineage } from "../src/lineage.js";
-import { Nodes } from "../src/nodes.js";
-import { Trust } from "../src/trust.js";
+import { Provider } from "../src/standing/provider.js";
 import { Devnet, eventually } from "./devnet.js";
 import { answer, silence } from "./stubs.js";
 
@@ -136,17 +133,17 @@ test("a receipt verifies offline after its ledger's name has passed on, from eit
   for (const stored of [online.profile, JSON.parse(devnet.read("profile.json"))]) {
     assert.equal(stored.ledgers.tessel.id, 3);
     const vault = new Client(stored, { fetch: () => Promise.reject(new TypeError("fetch failed")), patienceMs: 500 });
-    assert.deepEqual(await vault.verifyReceipt(firstPayment), firstPayment);
+    assert.deepEqual(await vault.verifyReceipt(firstPayment, { offline: true }), firstPayment);
   }
 });
 
 test("the receipt of a payment past the handover is refused", async (t) => {
   assert.deepEqual(await new Client(profile).verifyReceipt(firstPayment), firstPayment);
-  const takeover = { successor: 3, lastHeight: firstPayment.height - 1 };
-  t.mock.method(Lineage.prototype, "endOf", async () => ({ takeover }));
+  const early = { state: "retired", successor: 3, end: { height: firstPayment.height - 1 } };
+  t.mock.method(Provider.prototype, "record", async () => early);
   await assert.rejects(new Client(profile).verifyReceipt(firstPayment), { name: "UndoneError", successor: 3 });
-  t.mock.method(Lineage.prototype, "endOf", () => Promise.reject(new Error("a false proof")));
-  await assert.rejects(new Client(profile).verifyReceipt(firstPayment), { name: "UndecidedError" });
+  t.mock.restoreAll();
+  await assert.rejects(deserted(() => true, 500).verifyReceipt(firstPayment), { name: "UndecidedError" });
 });
 
 test("nodes cannot name a false successor", async () => {
@@ -162,18 +159,6 @@ test("nodes cannot keep quiet about a successor or a namesake", async () => {
   const remembering = quiet();
   assert.equal(remembering.profile.ledgers?.tessel?.id, 2);
   assert.equal((await remembering.ledger("tessel")).domain.ledger_id, 3);
-  // No client's look-up shows an earlier namesake, so the lineage is asked directly.
-  const nodes = new Nodes("provider", profile.providers, { fetch: misleading(profile.providers, hidden) });
-  const trust = new Trust(profile.checkpoint, 0, nodes);
-  const provider = {
-    id: 0,
-    name: "provider",
-    nodes,
-    history: new History({ network: profile.network, ledger_id: 0 }, trust),
-  };
-  const lineage = new Lineage(provider, () => assert.fail("only the provider is asked"));
-  assert.deepEqual((await lineage.relativesOf({ ...provider, id: 3 })).namesakes, [2]);
-  assert.deepEqual((await lineage.relativesOf({ ...provider, id: 2 })).namesakes, [3]);
 });
 
 /** Returns a proof in which `rewrite` has replaced the first entry whose key has a prefix and ends as given. */
@@ -208,7 +193,7 @@ test("nodes cannot prove that there is no successor, or another one", async () =
   const lies: [RegExp, (truth: QueryResponse) => QueryResponse][] = [
     [/another state/, editing("a/heir/", 2, ({ key }) => shown({ key, value: Uint8Array.of(1) }))],
     [/leaves out an entry/, editing("a/heir/", 2, pruned)],
-    [/leaves out an entry/, editing("a/handover/", 3, pruned)],
+    [/leaves out an entry/, editing("a/end/", 2, pruned)],
     [/leaves out an entry/, editing("a/ledger-name/", ~3 & 255, pruned)],
     [/another state/, (truth) => ({ ...truth, proof: beforeTakeover.proof })],
     [/behind height/, () => beforeTakeover],
@@ -258,7 +243,10 @@ test("without the provider a stopped ledger is not read, and a follower waits", 
 
 test("a name that was opened with no node in reach is checked at the first read", async () => {
   let isOffline = true;
-  const client = new Client(profile, { fetch: (url, init) => (isOffline ? silence(init) : fetch(url, init)) });
+  const client = new Client(profile, {
+    fetch: (url, init) => (isOffline ? silence(init) : fetch(url, init)),
+    patienceMs: 3000,
+  });
   const tessel = await client.ledger("tessel");
   assert.equal(tessel.domain.ledger_id, 2);
   isOffline = false;
@@ -267,21 +255,22 @@ test("a name that was opened with no node in reach is checked at the first read"
 
 test("a follower that starts with no node in reach reads the ledger that has the name by then", async () => {
   let isOffline = true;
-  const client = new Client(profile, { fetch: (url, init) => (isOffline ? silence(init) : fetch(url, init)) });
+  const client = new Client(profile, {
+    fetch: (url, init) => (isOffline ? silence(init) : fetch(url, init)),
+    patienceMs: 3000,
+  });
   const tessel = await client.ledger("tessel");
   isOffline = false;
   assert.equal((await tessel.events({ follow: true }).next()).value?.cursor, "2:0@3");
 });
 
-test("the provider's cursor is refused on a consumer, and one that was stored without an id still serves", async () => {
+test("the provider's cursor is refused on a consumer, and one without an id everywhere", async () => {
   const client = new Client(profile);
   const provider = await client.ledger(0);
   const after: string = (await provider.events().next()).value?.cursor;
   await assert.rejects(read(await client.ledger(1), { after }), /another currency/);
-  await assert.rejects(read(await client.ledger(1), { after: "2:0" }), /may be the provider's/);
-  for (const stored of [after, "2:0"]) {
-    assert.equal((await provider.events({ after: stored }).next()).value?.cursor, "3:0@0");
-  }
+  for (const id of [0, 1]) await assert.rejects(read(await client.ledger(id), { after: "2:0" }), /has no ledger's id/);
+  assert.equal((await provider.events({ after }).next()).value?.cursor, "3:0@0");
 });
 
 test("one node that names a false relative, or a launch that waits, does not stop a reader", async () => {

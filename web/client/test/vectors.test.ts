@@ -69,7 +69,7 @@ test("signing gives the published bytes and ids", () => {
     });
     assert.equal(bytesToHex(tx.bytes), bytes);
     assert.equal(tx.id, id);
-    assert.deepEqual(parseTransaction(network, hexToBytes(bytes)), tx);
+    assert.deepEqual({ ...parseTransaction(network, hexToBytes(bytes)), unchecked: ["pay"] }, tx);
   }
 });
 

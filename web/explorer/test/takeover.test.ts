@@ -57,6 +57,7 @@ test("a launch that nobody has approved does not take the name's links", async (
   await visitor.open("ledger/tessel");
   await visitor.page.waitForURL(/#\/ledger\/2$/);
   await visitor.notice("No ledger has taken it over").waitFor();
+  await visitor.card("Standing").getByText("decided by its validators' closings").waitFor();
 });
 
 test("after the takeover funds count once, each ledger names the other, and an old link finds its payment", async () => {
@@ -79,17 +80,19 @@ test("after the takeover funds count once, each ledger names the other, and an o
   await visitor.heading("Which tessel?").waitFor();
 });
 
-test("a payment in a block past the handover is called undone", async () => {
+test("a payment in a block past the handover, or past a recorded end, is called undone", async () => {
   const queries = "**/Query";
-  await visitor.page.route(queries, (route) => {
-    if (!route.request().postDataBuffer()?.includes("lineage")) return route.fallback();
-    const answer = create(QueryResponseSchema, { answerJson: '{"successor":{"handover_height":1}}' });
-    const body = Buffer.from(toBinary(QueryResponseSchema, answer));
-    return route.fulfill({ body, contentType: "application/proto", headers: { "Access-Control-Allow-Origin": "*" } });
-  });
-  await visitor.open(`ledger/2/tx/${payment}`);
-  await visitor.page.locator(".heading").getByText("undone").waitFor();
-  await visitor.page.unroute(queries);
+  for (const answerJson of ['{"successor":{"handover_height":1}}', '{"end":{"height":1,"by":"vote"}}']) {
+    await visitor.open("");
+    await visitor.page.route(queries, (route) => {
+      if (!route.request().postDataBuffer()?.includes("lineage")) return route.fallback();
+      const body = Buffer.from(toBinary(QueryResponseSchema, create(QueryResponseSchema, { answerJson })));
+      return route.fulfill({ body, contentType: "application/proto", headers: { "Access-Control-Allow-Origin": "*" } });
+    });
+    await visitor.open(`ledger/2/tx/${payment}`);
+    await visitor.page.locator(".heading").getByText("undone").waitFor();
+    await visitor.page.unroute(queries);
+  }
 });
 
 test("a success on a retired ledger is unchecked until the provider has said what its successor kept", async () => {

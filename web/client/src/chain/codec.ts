@@ -93,6 +93,19 @@ export class Reader {
     throw new RangeError("a number is too large, or not in its shortest form");
   }
 
+  /** Reads a uint64 of any size. */
+  bigint(): bigint {
+    let value = 0n;
+    for (let shift = 0n; shift < 64n; shift += 7n) {
+      const group = this.byte();
+      value |= BigInt(group & 127) << shift;
+      if (group > 127) continue;
+      if ((group > 0 || shift === 0n) && value >> 64n === 0n) return value;
+      break;
+    }
+    throw new RangeError("a number is too large, or not in its shortest form");
+  }
+
   /** Reads an array of bytes. */
   raw(length: number): Uint8Array {
     if (length > this.#rest.length) throw new RangeError("the encoding ends early");
@@ -103,7 +116,12 @@ export class Reader {
 
   /** Reads a hash, key or id, as hexadecimal. */
   hash(): string {
-    return bytesToHex(this.raw(32));
+    return this.hex(32);
+  }
+
+  /** Reads an array of bytes, as hexadecimal. */
+  hex(length: number): string {
+    return bytesToHex(this.raw(length));
   }
 
   /** Reads a string. */
@@ -116,6 +134,11 @@ export class Reader {
     const items: T[] = [];
     for (let left = this.uint(); left > 0; left--) items.push(read());
     return items;
+  }
+
+  /** Whether nothing is left. Added fields are left out of a record while they are zero. */
+  get isAtEnd(): boolean {
+    return this.#rest.length === 0;
   }
 
   /** Checks that nothing is left. */

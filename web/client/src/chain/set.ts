@@ -50,6 +50,11 @@ export class ValidatorSet {
     return out.finish();
   }
 
+  /** Adds up the power of the members that have one of some keys. */
+  powerOf(keys: ReadonlySet<string>): number {
+    return this.members.reduce((sum, { key, power }) => sum + (keys.has(key) ? power : 0), 0);
+  }
+
   /** Reports whether power is more than two thirds of the total. */
   isQuorum(power: number): boolean {
     return 3n * BigInt(power) > 2n * BigInt(this.power);

@@ -38,12 +38,15 @@ export function provenValue(root: string, proof: Uint8Array, key: Uint8Array): U
 
 /** Returns every key with a prefix. It throws if the proof leaves out a part of the state where one could be. */
 export function provenKeys(root: string, proof: Uint8Array, prefix: Uint8Array): Uint8Array[] {
-  const keysOf = ({ key, branch }: Subtree): Uint8Array[] => {
-    if (branch) return [branch.left, branch.right].flatMap(keysOf);
+  const leavesOf = (tree: Subtree): Subtree[] =>
+    tree.branch ? [tree.branch.left, tree.branch.right].flatMap(leavesOf) : [tree];
+  const leaves = leavesOf(descend(openProof(root, proof), prefix, 16 * prefix.length));
+  // All keys in that subtree agree for the length of the prefix, so one without it speaks for the rest.
+  if (leaves.some(({ key }) => key && !bytesToHex(key).startsWith(bytesToHex(prefix)))) return [];
+  return leaves.map(({ key }) => {
     if (!key) throw new Error("the proof leaves out an entry that was asked for");
-    return bytesToHex(key).startsWith(bytesToHex(prefix)) ? [key] : [];
-  };
-  return keysOf(descend(openProof(root, proof), prefix, 16 * prefix.length));
+    return key;
+  });
 }
 
 /** Follows a key down through the branches that are before a position. */

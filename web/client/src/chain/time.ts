@@ -21,3 +21,18 @@ export function parsePeriod(text: string): number {
   }
   return terms.reduce((sum, [, count, unit = ""]) => sum + Number(count) * (unitsMs[unit] ?? 0), 0);
 }
+
+/** A moment in this program's life. */
+export class Moment {
+  readonly #steadyMs = performance.now();
+  readonly #wallMs = Date.now();
+
+  /** How long ago it was, at most. The wall clock can be set back, and the steady one stops while a machine sleeps. */
+  get ageMs(): number {
+    return Math.max(performance.now() - this.#steadyMs, Date.now() - this.#wallMs);
+  }
+
+  isBefore(other: Moment): boolean {
+    return this.#steadyMs < other.#steadyMs;
+  }
+}

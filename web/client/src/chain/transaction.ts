@@ -3,6 +3,7 @@ import { parseHex, Reader, Writer } from "./codec.js";
 import { digestOf } from "./hash.js";
 import { type Domain, formatVersion } from "./header.js";
 import { type Key, schemeEd25519 } from "./key.js";
+import { Moment } from "./time.js";
 
 /** How far ahead of its block a transaction may expire. */
 export const maxLifetimeMs = 120_000;
@@ -18,6 +19,8 @@ const signatureLength = 64;
 export interface Operation {
   kind: string;
   body: Uint8Array;
+  /** Marks a body in a built-in application's form, which a builder's ledger might read differently. */
+  builtIn?: true;
 }
 
 /** A transaction before it is signed. */
@@ -43,12 +46,19 @@ export interface Transaction extends Domain {
   /** The id of its predecessor, if it has one. */
   after?: string;
   memo?: string;
+  /** The kinds of its built-in operations, for `Ledger.send` to check against the ledger's own. */
+  unchecked?: readonly string[];
 }
 
 /** Returns the expiry with which an id starts. */
 export function expiryOf(id: string): number {
   return Number.parseInt(id.slice(0, 12), 16);
 }
+
+const signings = new WeakMap<Uint8Array, Moment>();
+
+/** Returns when this program signed a transaction. No block that holds it can be from before then. */
+export const signedAt = ({ bytes }: Transaction): Moment | undefined => signings.get(bytes);
 
 /** Signs a draft without any node. */
 export function sign(domain: Domain, key: Key, draft: Draft): Transaction {
@@ -66,7 +76,16 @@ export function sign(domain: Domain, key: Key, draft: Draft): Transaction {
   else out.byte(1).hash(after);
   out.string(memo).list(operations, (operation) => out.string(operation.kind).bytes(operation.body));
   const body = out.finish();
-  return parseTransaction(domain.network, concatBytes(body, key.sign(digestOfBody(domain.network, body))));
+  const tx = parseTransaction(domain.network, concatBytes(body, key.sign(digestOfBody(domain.network, body))));
+  // With a salt of the caller's, the same bytes may have been signed and saved before.
+  if (draft.salt === undefined) signings.set(tx.bytes, new Moment());
+  const unchecked = builtInKinds(operations);
+  return unchecked.length > 0 ? { ...tx, unchecked } : tx;
+}
+
+/** Returns the kinds of those operations that are in a built-in form. */
+export function builtInKinds(operations: readonly Operation[]): string[] {
+  return operations.filter(({ builtIn }) => builtIn).map(({ kind }) => kind);
 }
 
 /** Finds the id, ledger, expiry, predecessor and memo of signed bytes. Nodes check the rest. */

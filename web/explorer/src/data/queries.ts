@@ -138,12 +138,19 @@ interface Answers {
   balance: number;
   "harbor-assets": { holdings: Holding[] };
   line: { currency: number };
-  lineage: { successor?: { handover_height?: number; no_blocks?: boolean } };
+  lineage: { end?: End; successor?: { handover_height?: number; no_blocks?: boolean } };
   losses: Paged & { losses: Loss[] };
   item: Item;
   passage: unknown;
   loan: { deposit: number; debt: number; limit: number };
   items: { items: Item[]; next?: number };
+}
+
+/** The provider's record of a retired ledger's last block. */
+export interface End {
+  height: number;
+  hash?: string;
+  by: "closings" | "vote" | "takeover";
 }
 
 /** Runs a query, and throws its explanation if it fails, with the code as the cause. */

@@ -7,7 +7,7 @@ import { Application } from "../parts/application.js";
 import { Badge, Card, Facts, Heading, Loaded, Notice, Table } from "../parts/layout.js";
 import { BlockLink, LedgerLink, Moment, ValidatorLink } from "../parts/links.js";
 import { Behind, Lease } from "../parts/standing.js";
-import { Retirement } from "../parts/succession.js";
+import { LastBlock, Retirement } from "../parts/succession.js";
 import { link } from "../route.js";
 
 const deadlineNames = {
@@ -47,6 +47,7 @@ export function LedgerPage({ ledger }: { ledger: Ledger }) {
                 <LedgerLink ledger={predecessor} />
               ),
               "Taken over by": state !== "launching" && successor && <LedgerLink ledger={successor} />,
+              "Last block": record?.state === "retired" && <LastBlock ledger={ledger} />,
               "Others of this name": namesakes.length > 0 && (
                 <span class="beside prose">
                   {namesakes.map((other) => (

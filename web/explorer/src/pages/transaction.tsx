@@ -1,7 +1,7 @@
 import { type GetTransactionResponse, transferOf } from "@harbor/client/api";
+import { useEnd } from "../data/ending.js";
 import { type Ledger, useNetwork } from "../data/network.js";
 import { livePeriodMs, useReading } from "../data/poll.js";
-import { query } from "../data/queries.js";
 import { useTransferStatuses } from "../data/transfers.js";
 import { exact, worded } from "../format.js";
 import { Arguments, Events } from "../parts/events.js";
@@ -14,22 +14,16 @@ const meanings: Record<string, string> = {
   unknown: "This node has not seen it, or lacks blocks that could hold it. That is not final.",
   expired: "It is in no block of this ledger, and none can hold it any more.",
   failed: "It is saved, and changed nothing but the fee.",
-  unchecked: "It is saved here, but the provider has yet to say whether a successor of this ledger lacks it.",
-  undone: "It is saved here, but this ledger's successor took over from an earlier block, and lacks what it did.",
+  unchecked: "It is saved here, but the provider has yet to say whether its block still counts.",
+  undone: "It is saved here, but this ledger was ended at an earlier block, so no successor has what it did.",
 };
 
-/** Returns the last block that no successor has undone, or nothing while only the provider could tell. */
-function useHandover(ledger: Ledger): number | undefined {
-  const { provider, heirOf, overview } = useNetwork();
-  const isTakenOver = heirOf(ledger).id !== ledger.id;
-  const handover = useReading(`${ledger.id} ${isTakenOver}`, async (call) => {
-    if (!isTakenOver) return undefined;
-    const { successor } = await query(provider.service, "lineage", { id: ledger.id }, call);
-    return successor?.no_blocks ? 0 : (successor?.handover_height ?? Number.POSITIVE_INFINITY);
-  }).value;
-  if (isTakenOver) return handover;
-  const hasNoSuccessor = overview.value || ledger.id === provider.id || ledger.state === "running";
-  return hasNoSuccessor ? Number.POSITIVE_INFINITY : undefined;
+/** Returns the last block that counts, or nothing while only the provider could tell. */
+function useLastHeight(ledger: Ledger): number | undefined {
+  const [{ provider, overview }, end] = [useNetwork(), useEnd(ledger)];
+  if (ledger.record?.state === "retired") return end === "undecided" ? Number.POSITIVE_INFINITY : end?.height;
+  const hasNoEnd = overview.value || ledger.id === provider.id || ledger.state === "running";
+  return hasNoEnd ? Number.POSITIVE_INFINITY : undefined;
 }
 
 /** One transaction. The page follows it until its status is final. */
@@ -40,11 +34,11 @@ export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) 
       last && !["pending", "unknown"].includes(last.status) ? last : ledger.service.getTransaction({ id }, call),
     livePeriodMs,
   );
-  const handover = useHandover(ledger);
+  const lastHeight = useLastHeight(ledger);
   let status = reading.value?.status;
   if (status === "succeeded") {
-    if (handover === undefined) status = "unchecked";
-    else if (Number(reading.value?.block?.header?.height) > handover) status = "undone";
+    if (lastHeight === undefined) status = "unchecked";
+    else if (Number(reading.value?.block?.header?.height) > lastHeight) status = "undone";
   }
   const transfers = reading.value?.result?.result?.events.flatMap((event) => transferOf(event) ?? []) ?? [];
   const statusOf = useTransferStatuses(ledger, transfers);

@@ -12,6 +12,7 @@ export function Application({ ledger }: { ledger: Ledger }) {
   const reading = useReading<Description>(ledger.key, async (call) =>
     JSON.parse((await ledger.service.getApplication({}, call)).descriptionJson),
   );
+  const version = (ledger.status ?? ledger.record)?.terms?.version;
   return (
     <Loaded reading={reading}>
       {(description) => (
@@ -23,6 +24,7 @@ export function Application({ ledger }: { ledger: Ledger }) {
               columns={[
                 ["Operation", ({ name }) => <UserText text={name} />],
                 ["Arguments", (operation) => <code class="form">{formOf(operation.arguments)}</code>],
+                ["In force", ({ since }) => (since > (version ?? 1) ? `from version ${since}` : "yes")],
               ]}
             />
           </Card>

@@ -1,7 +1,8 @@
+import { useEnd } from "../data/ending.js";
 import { type Ledger, useNetwork } from "../data/network.js";
 import { link } from "../route.js";
 import { Notice } from "./layout.js";
-import { LedgerLink } from "./links.js";
+import { BlockLink, LedgerLink } from "./links.js";
 
 /** Says that a ledger is retired, and who took it over. `place` is a page that its newest successor has too. */
 export function Retirement({ ledger, place = [] }: { ledger: Ledger; place?: (string | number)[] }) {
@@ -18,5 +19,18 @@ export function Retirement({ ledger, place = [] }: { ledger: Ledger; place?: (st
         </>
       )}
     </Notice>
+  );
+}
+
+const deciders = { closings: "its validators' closings", vote: "a vote", takeover: "its takeover" };
+
+/** Says where a retired ledger ended, and how that was decided. */
+export function LastBlock({ ledger }: { ledger: Ledger }) {
+  const end = useEnd(ledger);
+  if (typeof end !== "object") return <>{end ? "not decided yet" : "the provider has not answered"}</>;
+  return (
+    <span title={end.hash}>
+      {end.height > 0 ? <BlockLink ledger={ledger.id} height={end.height} /> : "none"}, decided by {deciders[end.by]}
+    </span>
   );
 }

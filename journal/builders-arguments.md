@@ -1,0 +1,47 @@
+# What is signed on a builder's ledger means what the user said
+
+Two bugs let a user sign something other than what they typed. Both came from trusting that two pieces of code read one value alike.
+
+## A builder's decoder padded an array
+
+**The problem.** `[40, 35]` for an array of three shares was signed as 40, 35 and 0. Package json does that without a word, inside the builder's `UnmarshalJSON`.
+Release 0.3.0 probed that code from outside: it changed one piece of the text at a time, up to 17 runs for a field, to see what was read.
+[The last entry about it](bug-builder-pads-array-under-a-rule.md) shows why no probe can be complete.
+
+| Option | Result |
+| --- | --- |
+| A better probe | Two were tried for 0.3.0. Each refused sound lists |
+| Refuse an `UnmarshalJSON` only on types that hold an array | Not sound. The test's `flatSplit` held three numbers and no array, and read through one |
+| Refuse it on every struct, array and slice | Not sound alone. A `uint32` can read `[40, 35]` into an array too, and pack it |
+| Refuse it on every type | Breaks a number that is written in dollars and held in cents, which harms nobody |
+| **Refuse it on structs, arrays and slices, and give the others no list or object** | Chosen |
+
+The second half is what makes it sound: a list reaches package json only after the description has counted its items. The first half tells the builder
+in their first test, where the second would tell their users. A list of name and value pairs stays allowed, since it is described and checked as a map. So does `json.RawMessage`, which keeps its text.
+
+**A wrong turn.** The first version found the types through the description. Deriving that calls a builder's `MarshalJSON`, which a node does only in a child process because it may never return.
+The check now uses reflection alone.
+
+**Count.** The probe went: 151 lines, and 334 of tests. The two rules take about 40, and their tests 115.
+
+**Not covered.** A query's request may still have any decoder, since `time.Time` is one and nothing is signed. An `UnmarshalText` may parse its string as it likes.
+
+## A built-in command wrote another application's bytes
+
+**The problem.** A transaction names an operation's kind, and its body has no field names. On a ledger whose `sell` takes `{Price, Item}`, `harbor item sell --item 7 --price 500` offered item 500 at 7, and reported success.
+
+| Option | Result |
+| --- | --- |
+| Sign a hash of the form, for the node to compare | The only cure that also covers Go programs and raw bytes. It changes the transaction's format and lengthens each payment |
+| Reserve the built-in names | Stops ledgers that already use them, and takes words such as `buy` from every builder |
+| Write the arguments by field name, in the ledger's order | Signs something that the command never meant if the builder's `sell` has a third field |
+| Compare with the signed description on every call | Asks all 150 nodes for each payment, and fails for an exchange that reaches only its own follower |
+| **Compare, with as much proof as the case needs** | Chosen |
+
+The name of a ledger's application is proven, and kept in the profile. If it is a built-in one, one node's description confirms it, in a call that runs beside the one for the fee.
+Any other ledger needs the description that over a third of the power has signed, unless the program holds the application's code. Fields must agree in name, order and type. Limits and trailing added fields may differ, since those lead to a refusal and never to a misreading.
+
+A vault can ask nobody. Its output says `unchecked`, and `harbor tx send` checks it. In TypeScript the transaction carries the same mark to `send`.
+
+**Not covered.** A builder may call an application `payments`. If that one reorders `pay`, and the node that is asked lies about it, the command signs. `Operation.With` in a Go program is not checked.
+Nor are TypeScript bytes that were signed offline and stored without their mark.

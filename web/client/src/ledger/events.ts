@@ -1,0 +1,186 @@
+// Reads events block by block, and goes on with the successor of a ledger that has been taken over.
+
+import { Code, ConnectError } from "@connectrpc/connect";
+import { formatAddress, parseAddress } from "../chain/address.js";
+import { Moment } from "../chain/time.js";
+import { UnreachableError } from "../errors.js";
+import type { Standing } from "../light/standing.js";
+import { type Attempt, waitMs } from "../nodes/nodes.js";
+import type { Catalog, Entry } from "../standing/catalog.js";
+import type { Fate } from "../standing/fate.js";
+import type { Block } from "../verify/history.js";
+import { type Cursor, cursorAt, isPast, parseCursor } from "./cursor.js";
+import { type PlacedEvent, placeEvents } from "./placed.js";
+
+/** An UnreachableError that no wait will mend, since every node has pruned the block. */
+class PrunedError extends UnreachableError {}
+
+/** One block's matching events, which may be none, and the cursor that follows the block. */
+export interface EventPage {
+  events: PlacedEvent[];
+  cursor: string;
+}
+
+/** Which events to read. */
+export interface EventOptions {
+  /**
+   * A cursor such as "12:3@2": on ledger 2, after every earlier block, and after the first 3 events of block 12. By
+   * default the start. It may be that of any ledger of the same line.
+   */
+  after?: string;
+  /** Only events from or to this address. */
+  account?: string;
+  /** Goes on with new blocks, and waits through outages. Otherwise the pages end with a block that is proven to be the newest. */
+  follow?: boolean;
+  /** Is told why a follower waits, each time that no node has served it. It may throw to end the pages. */
+  waiting?: (cause: UnreachableError) => void;
+  signal?: AbortSignal;
+}
+
+/** One call of Ledger.events. It reads all results and filters them itself, so a node can leave none out. */
+export class EventReader {
+  readonly #catalog: Catalog;
+  readonly #options: EventOptions;
+  readonly #followedName: string | undefined;
+  readonly #began = new Moment();
+
+  /** `name` is given if the caller asked for the ledger by it. */
+  constructor(catalog: Catalog, options: EventOptions, name?: string) {
+    [this.#catalog, this.#options, this.#followedName] = [catalog, options, options.follow ? name : undefined];
+  }
+
+  /** Yields a page for each block. `findMeant` gives the ledger to start on, unless the cursor names one. */
+  async *read(asked: Entry, findMeant: () => Promise<Entry>): AsyncGenerator<EventPage> {
+    const { after = "0:0", account: given, signal } = this.#options;
+    const account = given === undefined ? undefined : formatAddress(parseAddress(given));
+    const cursor = parseCursor(after);
+    const { ledgerId } = cursor;
+    const first = await this.#endure(() => (ledgerId === undefined ? findMeant() : this.#findKin(asked, ledgerId)));
+    let successor = yield* this.#readLedger(first, cursor, account);
+    while (successor !== undefined) {
+      const id: number = successor;
+      const next = await this.#endure(() => this.#catalog.byId(id, signal));
+      // With this cursor the caller never again needs the predecessor, whose nodes will not run for ever.
+      yield { events: [], cursor: cursorAt(id, 1) };
+      successor = yield* this.#readLedger(next, { height: 1, passed: 0 }, account);
+    }
+  }
+
+  /** Returns the ledger that a cursor names, if it is of the same line as the one that was asked. */
+  async #findKin(asked: Entry, id: number): Promise<Entry> {
+    if (id === asked.id) return asked;
+    const [catalog, { after, signal }] = [this.#catalog, this.#options];
+    const kin = await catalog.byId(id, signal);
+    if ((await catalog.currencyOf(kin, signal)) === (await catalog.currencyOf(asked, signal))) return kin;
+    throw new RangeError(`cursor ${after} is from ledger ${id}, which has another currency than ledger ${asked.id}`);
+  }
+
+  /** Yields one ledger's pages, and returns its successor if it has one. */
+  async *#readLedger(ledger: Entry, start: Cursor, account?: string): AsyncGenerator<EventPage, number | undefined> {
+    const { follow, signal } = this.#options;
+    let [cursor, unread]: [Cursor, Block[]] = [start, []];
+    // Where the reader stops is proven once. It reads on while that proof is on its way.
+    let goal: Standing | undefined;
+    const proving = (follow ? Promise.resolve(undefined) : ledger.prover.standing(signal)).then((standing) => {
+      goal = standing;
+    });
+    proving.catch(() => {});
+    for (;;) {
+      const goalHeight = goal?.height ?? Number.POSITIVE_INFINITY;
+      // This comes between reading a block and yielding it, since a slow caller may have let a takeover pass.
+      const { end, successor } = await this.#endure(() => this.#fateOf(ledger, cursor));
+      const block = unread.shift();
+      if (cursor.height > (end?.height ?? goalHeight)) {
+        if (successor) return successor;
+        if (!follow) break;
+        await this.#rest();
+      } else if (block) {
+        const { passed } = cursor;
+        const events = await this.#endure(() => placeEvents(ledger, this.#catalog, block, { passed, account, signal }));
+        cursor = { height: cursor.height + 1, passed: 0 };
+        yield { events, cursor: cursorAt(ledger.id, cursor.height) };
+      } else {
+        // After an outage the fate is asked again, since the nodes may be gone for good.
+        unread = (await this.#nextBlocks(ledger, cursor.height, end?.height).catch((error) => this.#bear(error))) ?? [];
+        if (unread.length === 0) await (follow ? this.#rest() : proving);
+      }
+    }
+    await proving;
+    if (isPast(cursor, ledger.history.highest) && goal?.state !== "ended") refuseCursor(ledger, goal);
+    return undefined;
+  }
+
+  /** Returns a ledger's fate, or throws if that forbids going on from a cursor. */
+  async #fateOf({ id, name, prover }: Entry, cursor: Cursor): Promise<Fate> {
+    const fate = await prover.fateWithEnd(this.#options.signal, this.#began);
+    const { end, successor, nameHolder } = fate;
+    if (end && isPast(cursor, end.height)) {
+      const next = successor ? `, and go on from ${cursorAt(successor, 0)}` : "";
+      throw new RangeError(
+        `the cursor is past block ${end.height}, the last that counts on ledger ${id}, so what followed was undone; settle that${next}`,
+      );
+    }
+    if (successor || name !== this.#followedName || nameHolder === id) return fate;
+    throw new Error(
+      `ledger ${id} is retired, and the name ${name} has passed to ledger ${nameHolder}, which has another currency`,
+    );
+  }
+
+  async #nextBlocks({ name, nodes, history }: Entry, height: number, last?: number): Promise<Block[]> {
+    const { follow = false, signal } = this.#options;
+    const wait = follow && last === undefined;
+    const pruned = new Set<unknown>();
+    const read = async (attempt: Attempt) => {
+      const isFinal = height <= Math.max(history.highest, last ?? 0);
+      const page = await history.blocks(attempt, height, { wait, last }).catch((error: unknown) => {
+        if (error instanceof ConnectError && error.code === Code.OutOfRange) pruned.add(attempt.service);
+        throw error;
+      });
+      if (page.length === 0 && isFinal) throw new Error(`it lacks block ${height}, which is final`);
+      return { page, attempt };
+    };
+    try {
+      const { page, attempt } = await nodes.ask(read, signal, { heldMs: wait ? waitMs : 0 });
+      // A node that has been cut off looks like a ledger with no news, so the next call goes to another.
+      if (page.length === 0) nodes.moveOn(attempt);
+      return page;
+    } catch (cause) {
+      if (!(cause instanceof UnreachableError) || pruned.size < nodes.count) throw cause;
+      throw new PrunedError(`no node of ${name} keeps block ${height}: ${cause.message}`, { cause });
+    }
+  }
+
+  /** Runs a step, which a follower repeats through outages. */
+  async #endure<T>(step: () => Promise<T>): Promise<T> {
+    for (;;) {
+      try {
+        return await step();
+      } catch (error) {
+        this.#bear(error);
+        await this.#rest();
+      }
+    }
+  }
+
+  /** Throws an error on, unless it is an outage that a follower waits out. */
+  #bear(error: unknown): undefined {
+    if (!this.#options.follow || !(error instanceof UnreachableError) || error instanceof PrunedError) throw error;
+    this.#options.waiting?.(error);
+  }
+
+  async #rest(): Promise<void> {
+    await this.#catalog.provider.source.nodes.rest();
+    this.#options.signal?.throwIfAborted();
+  }
+}
+
+function refuseCursor({ name, history }: Entry, standing?: Standing): never {
+  if (standing?.state === "unproven") {
+    throw new UnreachableError(
+      `no node of ${name} has reached the cursor, and none can prove which block is the newest`,
+    );
+  }
+  throw new RangeError(
+    `the cursor is past the newest block of ${name}, ${history.highest}; check that it is this ledger's`,
+  );
+}

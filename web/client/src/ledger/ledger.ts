@@ -1,0 +1,167 @@
+import type { Description } from "../application/schema.js";
+import type { Domain, SignedHeader } from "../chain/header.js";
+import { parseExact, stringifyExact } from "../chain/json.js";
+import type { Key } from "../chain/key.js";
+import { Moment } from "../chain/time.js";
+import { builtInKinds, type Draft, sign, signedAt, type Transaction } from "../chain/transaction.js";
+import { QueryError, UndecidedError } from "../errors.js";
+import type { GetStatusResponse } from "../gen/harbor/v1/ledger_pb.js";
+import type { Receipt } from "../light/receipt.js";
+import type { Standing } from "../light/standing.js";
+import { checkServes } from "../nodes/nodes.js";
+import type { Cancellable } from "../nodes/waiting.js";
+import type { Catalog, Entry } from "../standing/catalog.js";
+import { latestHeader } from "../verify/latest.js";
+import { Application, fetchDescription } from "./application.js";
+import { type EventOptions, type EventPage, EventReader } from "./events.js";
+import { FormCheck } from "./forms.js";
+import { checkKept, findLastChance } from "./kept.js";
+import { Dispatch } from "./send.js";
+
+/** What a Client knows of a Ledger that it hands out. */
+interface Origin {
+  /** An unproven name is one from the profile, which no node was in reach to confirm. */
+  openedBy?: "id" | "name" | "unproven name";
+  /** Another handle of the same ledger, so that a transaction may follow one that is being sent through that. */
+  twin?: Ledger;
+}
+
+/** One ledger of a network. Get one from Client.ledger. */
+export class Ledger {
+  readonly name: string;
+  readonly #source: Entry;
+  readonly #catalog: Catalog;
+  readonly #forms: FormCheck;
+  /** The sends under way, by id. */
+  readonly #sending: Map<string, Dispatch>;
+  #openedBy: Origin["openedBy"];
+
+  constructor(source: Entry, catalog: Catalog, { openedBy = "id", twin }: Origin = {}) {
+    this.name = source.name;
+    this.#source = source;
+    this.#catalog = catalog;
+    this.#openedBy = openedBy;
+    this.#forms = twin ? twin.#forms : new FormCheck(source);
+    this.#sending = twin ? twin.#sending : new Map();
+  }
+
+  /** Returns the ledger that the caller meant. It differs from this one only if an unproven name had passed on. */
+  async #findMeant(signal?: AbortSignal): Promise<Entry> {
+    if (this.#openedBy !== "unproven name") return this.#source;
+    const holder = await this.#catalog.byName(this.name, signal);
+    if (holder === this.#source) this.#openedBy = "name";
+    return holder;
+  }
+
+  async #confirmName(signal?: AbortSignal): Promise<void> {
+    const [{ id }, holder] = [this.#source, await this.#findMeant(signal)];
+    if (holder.id === id) return;
+    throw new Error(`the name ${this.name} has passed from ledger ${id} to ledger ${holder.id}; ask for it again`);
+  }
+
+  /** What `sign` needs in order to sign without a node. */
+  get domain(): Domain {
+    return this.#source.history.domain;
+  }
+
+  /** Returns the ledger's operations and queries by name. Without a `description` of your own, it takes one that validators signed. */
+  async application({ description, signal }: Cancellable & { description?: Description } = {}): Promise<Application> {
+    if (!description) await this.#confirmName(signal);
+    return new Application(this, description ?? (await fetchDescription(this.#source, signal)));
+  }
+
+  /**
+   * Signs a draft. Without a `maxFee` it asks a node for the prices; a false answer cannot raise what is charged. It then
+   * also throws an ArgumentError for a built-in operation that this ledger reads differently. With one, `send` does.
+   */
+  async sign(key: Key, draft: Draft, options: Cancellable = {}): Promise<Transaction> {
+    if (draft.maxFee !== undefined) return sign(this.domain, key, draft);
+    await this.#confirmName(options.signal);
+    const checked = this.#forms.check(builtInKinds(draft.operations), options.signal);
+    const [status] = await Promise.all([this.statusUnverified(options), checked]);
+    const { unchecked: _, ...tx } = sign(this.domain, key, { ...draft, maxFee: likelyCost(status, draft) });
+    return tx;
+  }
+
+  /**
+   * Sends a transaction and returns its verified receipt, whose status may be `failed`. Sending it again is harmless,
+   * even after its expiry. It throws ExpiredError, AfterFailedError, UndoneError, RefusedError or UndecidedError.
+   */
+  async send(tx: Transaction, { signal }: Cancellable = {}): Promise<Receipt> {
+    // Otherwise its absence here would pass for proof that it was never saved.
+    if (tx.network !== this.domain.network || tx.ledger_id !== this.domain.ledger_id) {
+      throw new RangeError(`the transaction was signed for another ledger than ${this.name}`);
+    }
+    const dispatch = new Dispatch(this.#source, tx, {
+      checkForms: (stop) => this.#forms.check(tx.unchecked ?? [], stop),
+      findLastChance: (stop) => findLastChance(this.#catalog.provider, tx.ledger_id, tx.expiryMs, stop),
+    });
+    // A block that holds what was signed a moment ago is itself the proof that the ledger still runs.
+    const isJustSigned = () => this.#source.prover.isRecent(signedAt(tx));
+    const began = new Moment();
+    const proveFate = () =>
+      this.#source.prover
+        .fate(signal, began)
+        .catch((cause: unknown) => Promise.reject(new UndecidedError(tx.id, cause)));
+    // That proof takes as long as a receipt does, so the two are awaited together.
+    if (!isJustSigned()) proveFate().catch(() => {});
+    this.#sending.set(tx.id, dispatch);
+    try {
+      const receipt = await dispatch.run(this.#sending.get(tx.after ?? ""), signal);
+      if (receipt.status === "succeeded" && !isJustSigned()) checkKept(receipt, await proveFate());
+      return receipt;
+    } finally {
+      this.#sending.delete(tx.id);
+    }
+  }
+
+  /** Yields proven events in order, a page for each block. After a takeover it goes on with the successor's. */
+  events(options: EventOptions = {}): AsyncGenerator<EventPage> {
+    const name = this.#openedBy === "id" ? undefined : this.name;
+    return new EventReader(this.#catalog, options, name).read(this.#source, () => this.#findMeant(options.signal));
+  }
+
+  /** Proves how far the ledger has got, as of this call. That takes a block or two. Unknown is an UnreachableError. */
+  async standing({ signal }: Cancellable = {}): Promise<Standing> {
+    await this.#confirmName(signal);
+    return this.#source.prover.standing(signal);
+  }
+
+  /** Returns the verified header at a height. By default it is a node's latest, and no older than any that this client has seen. */
+  async header(height = 0, { signal }: Cancellable = {}): Promise<SignedHeader> {
+    await this.#confirmName(signal);
+    const { nodes, history } = this.#source;
+    return height
+      ? nodes.ask((attempt) => history.header(attempt, height), signal)
+      : latestHeader(this.#source, signal);
+  }
+
+  /** Returns what a node says of itself and the ledger. */
+  async statusUnverified({ signal }: Cancellable = {}): Promise<GetStatusResponse> {
+    await this.#confirmName(signal);
+    return this.#source.nodes.ask((attempt) => checkServes(attempt, this.domain), signal);
+  }
+
+  /** Runs an application's query, on one node's word. An honest node's answer is no older than any receipt so far. */
+  async queryUnverified<T>(name: string, request: unknown = {}, { signal }: Cancellable = {}): Promise<T> {
+    await this.#confirmName(signal);
+    const { nodes, history } = this.#source;
+    const message = { name, requestJson: stringifyExact(request), minHeight: BigInt(history.highest) };
+    // An answer does not say whose it is.
+    const [answer] = await nodes.ask(
+      (attempt) => Promise.all([attempt.service.query(message, attempt.options), checkServes(attempt, this.domain)]),
+      signal,
+    );
+    if (answer.failure) throw new QueryError(answer.failure, answer.detail);
+    return parseExact(answer.answerJson) as T;
+  }
+}
+
+/** The fee, and the price of the state that a draft is likely to add: 32 times its operations' bytes, and 4 KiB for each. */
+function likelyCost(
+  { terms, statePrice }: { terms?: { fee: bigint } | undefined; statePrice: bigint },
+  draft: Draft,
+): number {
+  const growth = draft.operations.reduce((sum, { body }) => sum + 4096 + 32 * body.length, 0);
+  return Math.min(Number(terms?.fee ?? 0) + Math.floor(growth / 1024) * Number(statePrice), Number.MAX_SAFE_INTEGER);
+}

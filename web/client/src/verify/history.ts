@@ -1,0 +1,150 @@
+import { Code, ConnectError } from "@connectrpc/connect";
+import type { Domain, SignedHeader } from "../chain/header.js";
+import { ResultTree } from "../chain/result.js";
+import { parseTime } from "../chain/time.js";
+import type { CertifiedHeader, Genesis } from "../gen/harbor/v1/chain_pb.js";
+import { type Attempt, callTimeoutMs, type Nodes, waitMs } from "../nodes/nodes.js";
+import { hashGenesis, required } from "./messages.js";
+import { ProvenState } from "./state.js";
+import type { Guarantor, Trust } from "./trust.js";
+
+// A certificate of 150 signatures is slow to check in JavaScript, so a page is kept short.
+const pageBlocks = 16;
+
+/** A verified header with all of its results: one for each transaction, and last the block's own. */
+export interface Block extends SignedHeader {
+  results: readonly Uint8Array[];
+  tree: ResultTree;
+}
+
+/** A block's height and time. A height alone counts for nothing: release 0.1.0 could be given a false one. */
+export interface Seen {
+  height: number;
+  time?: string;
+}
+
+/** Where one ledger is read. */
+export interface Source {
+  id: number;
+  name: string;
+  nodes: Nodes;
+  history: History;
+}
+
+/** Reads one ledger's headers and results from a node, and throws unless they verify. */
+export class History {
+  /** The highest version of Harbor's rules in a proven state, and the highest `matured_through` in a header. */
+  rules = 0;
+  maturedThrough = 0;
+  #seen: Seen;
+  /** How many blocks to ask for. */
+  #count = pageBlocks;
+
+  constructor(
+    readonly domain: Domain,
+    readonly trust: Trust,
+    readonly guarantor?: Guarantor,
+    seen?: Seen,
+  ) {
+    this.#seen = seen?.time ? { height: seen.height, time: seen.time } : { height: 0 };
+  }
+
+  /** The newest block that has been verified. */
+  get seen(): Seen {
+    return this.#seen;
+  }
+
+  /** Its height. */
+  get highest(): number {
+    return this.#seen.height;
+  }
+
+  /** Verifies a header that a node sent. */
+  async believe(attempt: Attempt, message: CertifiedHeader | undefined): Promise<SignedHeader> {
+    const signed = await this.trust.believe(this, attempt, message);
+    const { height, time, matured_through } = signed.header;
+    this.maturedThrough = Math.max(this.maturedThrough, matured_through);
+    if (height > this.highest) this.#seen = { height, time };
+    return signed;
+  }
+
+  /** Returns the header at a height, or for 0 the node's newest. */
+  async header(attempt: Attempt, height: number): Promise<SignedHeader> {
+    const { block } = await attempt.service.getHeader({ height: BigInt(height) }, attempt.options);
+    const signed = await this.believe(attempt, block);
+    if (height > 0 && signed.header.height !== height) throw new Error(`it sent another header than ${height}`);
+    return signed;
+  }
+
+  /** Runs a query for the entries that it reads, in a state no older than a height. */
+  async state(attempt: Attempt, query: string, request: object, lowest = 0): Promise<ProvenState> {
+    const message = { name: query, requestJson: JSON.stringify(request), prove: true, minHeight: BigInt(lowest) };
+    const { block, proof } = await attempt.service.query(message, attempt.options);
+    const signed = await this.believe(attempt, block);
+    if (signed.header.height < lowest) throw new Error(`it is behind height ${lowest}`);
+    const state = new ProvenState(signed, proof);
+    this.rules = Math.max(this.rules, state.rules);
+    return state;
+  }
+
+  /** Returns a consumer's genesis, which its first header proves. */
+  async genesis(attempt: Attempt): Promise<Genesis> {
+    const claimed = required((await attempt.service.getGenesis({}, attempt.options)).genesis, "genesis");
+    if ((await this.#genesisHash(attempt)) !== hashGenesis(claimed)) throw new Error("it sent a false genesis");
+    return claimed;
+  }
+
+  /** Returns the hash of the ledger's genesis. A node that lacks the first block may still have its header. */
+  async #genesisHash(attempt: Attempt): Promise<string> {
+    try {
+      return (await this.header(attempt, 1)).header.parent;
+    } catch (cause) {
+      if (!(cause instanceof ConnectError) || ![Code.OutOfRange, Code.Unavailable].includes(cause.code)) throw cause;
+      return this.trust
+        .linkedHash(this, 0, (read) => read(attempt))
+        .catch((unlinked) => Promise.reject(cause.code === Code.Unavailable ? cause : unlinked));
+    }
+  }
+
+  /** Returns the height of the first block that is not before a time. Its parent proves that. */
+  async firstSince(attempt: Attempt, sinceMs: number): Promise<number> {
+    const { block } = await attempt.service.getHeader({ sinceMs: BigInt(Math.max(sinceMs, 1)) }, attempt.options);
+    const { height } = (await this.believe(attempt, block)).header;
+    if (height > 1 && parseTime((await this.header(attempt, height - 1)).header.time) >= sinceMs) {
+      throw new Error(`it falsely named block ${height} as the first since a time`);
+    }
+    return height;
+  }
+
+  /** Returns some blocks in order from a height on, or none if that height is not final yet. It reads none past `last`. */
+  async blocks(attempt: Attempt, from: number, { wait = false, last = Number.POSITIVE_INFINITY }): Promise<Block[]> {
+    const page = await this.#fetchPage(attempt, from, wait);
+    const blocks: Block[] = [];
+    for (const { block, results } of page.slice(0, Math.max(last - from + 1, 0))) {
+      const signed = await this.believe(attempt, block);
+      const { height, tx_count, results: root } = signed.header;
+      const tree = new ResultTree(results);
+      if (height !== from + blocks.length || results.length !== tx_count + 1 || tree.root !== root) {
+        throw new Error(`it sent false results for block ${from + blocks.length}`);
+      }
+      blocks.push({ ...signed, results, tree });
+    }
+    return blocks;
+  }
+
+  /**
+   * A node breaks off an answer that takes it too long to send. So once a page is slow, pages start from one block, also
+   * at the nodes that are then asked beside it. They double while they come quickly.
+   */
+  async #fetchPage({ service, options }: Attempt, from: number, wait: boolean) {
+    const [count, began] = [this.#count, performance.now()];
+    const request = { fromHeight: BigInt(from), count, withResults: true, waitMs: wait ? waitMs : 0 };
+    const slow = setTimeout(() => {
+      this.#count = 1;
+    }, callTimeoutMs);
+    const { blocks } = await service.getBlocks(request, options).finally(() => clearTimeout(slow));
+    if (blocks.length >= count && performance.now() - began < callTimeoutMs / 2)
+      this.#count = Math.min(2 * count, pageBlocks);
+    return blocks.slice(0, count);
+  }
+}

@@ -1,0 +1,21 @@
+import { type Ledger, useNetwork } from "./network.js";
+import { livePeriodMs, useReading } from "./poll.js";
+import { type End, query } from "./queries.js";
+
+/** Returns a retired ledger's last block that counts, or "undecided". It is nothing until the provider has answered. */
+export function useEnd(ledger: Ledger): End | "undecided" | undefined {
+  const { provider, heirOf } = useNetwork();
+  const isRetired = ledger.record?.state === "retired";
+  const { value, problem } = useReading<End | "undecided" | undefined>(
+    `${ledger.id} ${isRetired} ${heirOf(ledger).id}`,
+    async (call, last) => {
+      if (!isRetired || typeof last === "object") return last;
+      const { end, successor } = await query(provider.service, "lineage", { id: ledger.id }, call);
+      // Before version 5 of the rules, only a takeover said where a ledger ended.
+      const height = successor?.no_blocks ? 0 : successor?.handover_height;
+      return end ?? (height === undefined ? "undecided" : { height, by: "takeover" });
+    },
+    isRetired ? livePeriodMs : undefined,
+  );
+  return problem ? undefined : value;
+}
