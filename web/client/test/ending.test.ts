@@ -68,6 +68,14 @@ test("the record of a retired ledger's end decides its last transactions", async
   assert.equal((await send(saved)).status, "succeeded");
 });
 
+test("a profile that has seen a block past the end can still read the ledger", async () => {
+  const { height, time } = (await (await new Client(profile).ledger(2)).header()).header;
+  const tessel = { id: 2, slot: 2, height: height + 1, time };
+  const client = new Client({ ...profile, ledgers: { tessel } }, { patienceMs: 2000 });
+  assert.ok(await (await client.ledger(2)).queryUnverified("supply"));
+  assert.deepEqual(client.profile.ledgers?.tessel, { ...tessel, height, ended: true });
+});
+
 test("without the provider they are undecided, also to a clock that shows the time of the last block", async (t) => {
   const { header } = await (await new Client(profile).ledger(2)).header();
   setClockBack(t, Date.now() - Date.parse(header.time));

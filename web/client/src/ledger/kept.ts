@@ -18,7 +18,7 @@ export function checkKept({ id, status, height }: Receipt, { end, successor }: F
  */
 export async function findLastChance(provider: Provider, id: number, expiryMs: number, signal?: AbortSignal) {
   if (id === 0) return undefined;
-  const { record, header } = await provider.source.nodes.askOnce((attempt) => provider.readAt(attempt, { id }), signal);
+  const { record, header } = await provider.readOnce(id, signal);
   if (record?.state !== "retired" || parseTime(header.time) <= expiryMs) return undefined;
   return expiryMs - maxLifetimeMs > record.retiresAtMs ? 0 : record.end?.height;
 }

@@ -4,12 +4,12 @@ import { parseExact, stringifyExact } from "../chain/json.js";
 import type { Key } from "../chain/key.js";
 import { Moment } from "../chain/time.js";
 import { builtInKinds, type Draft, sign, signedAt, type Transaction } from "../chain/transaction.js";
-import { QueryError, UndecidedError } from "../errors.js";
+import { QueryError, UndecidedError, UnreachableError } from "../errors.js";
 import type { GetStatusResponse } from "../gen/harbor/v1/ledger_pb.js";
 import type { Receipt } from "../light/receipt.js";
 import type { Standing } from "../light/standing.js";
 import { checkServes } from "../nodes/nodes.js";
-import type { Cancellable } from "../nodes/waiting.js";
+import { briefly, type Cancellable } from "../nodes/waiting.js";
 import type { Catalog, Entry } from "../standing/catalog.js";
 import { latestHeader } from "../verify/latest.js";
 import { Application, fetchDescription } from "./application.js";
@@ -133,7 +133,7 @@ export class Ledger {
     const { nodes, history } = this.#source;
     return height
       ? nodes.ask((attempt) => history.header(attempt, height), signal)
-      : latestHeader(this.#source, signal);
+      : this.#readLatest(() => latestHeader(this.#source, signal), signal);
   }
 
   /** Returns what a node says of itself and the ledger. */
@@ -146,14 +146,31 @@ export class Ledger {
   async queryUnverified<T>(name: string, request: unknown = {}, { signal }: Cancellable = {}): Promise<T> {
     await this.#confirmName(signal);
     const { nodes, history } = this.#source;
-    const message = { name, requestJson: stringifyExact(request), minHeight: BigInt(history.highest) };
-    // An answer does not say whose it is.
-    const [answer] = await nodes.ask(
-      (attempt) => Promise.all([attempt.service.query(message, attempt.options), checkServes(attempt, this.domain)]),
-      signal,
-    );
+    const ask = () => {
+      const message = { name, requestJson: stringifyExact(request), minHeight: BigInt(history.highest) };
+      // An answer does not say whose it is.
+      return nodes.ask(
+        (attempt) => Promise.all([attempt.service.query(message, attempt.options), checkServes(attempt, this.domain)]),
+        signal,
+      );
+    };
+    const [answer] = await this.#readLatest(ask, signal);
     if (answer.failure) throw new QueryError(answer.failure, answer.detail);
     return parseExact(answer.answerJson) as T;
+  }
+
+  /** Runs a read that demands the highest block seen. If no node serves it, that block may have been undone. */
+  async #readLatest<T>(read: () => Promise<T>, signal?: AbortSignal): Promise<T> {
+    const [{ id, history }, { provider }] = [this.#source, this.#catalog];
+    const demanded = history.highest;
+    try {
+      return await read();
+    } catch (error) {
+      if (id === 0 || !(error instanceof UnreachableError)) throw error;
+      await briefly(async (brief) => history.endAt((await provider.readOnce(id, brief)).record?.end), signal);
+      if (history.highest >= demanded) throw error;
+      return read();
+    }
   }
 }
 

@@ -89,6 +89,7 @@ export class FateProver {
     const { id } = this.#source;
     const record = await this.#provider.record({ id }, (plain) => plain.record?.successor !== undefined, signal);
     if (!record) throw new Error(`the provider has no ledger ${id}; check that the profile is of this network`);
+    this.#source.history.endAt(record.end);
     if (record.successor) this.#final = record;
     return record;
   }

@@ -33,8 +33,12 @@ export class Provider implements Guarantor {
     this.#newest = new Inquiry(() => proveNewest(source));
   }
 
-  /** Reads a record at one node. A retirement, an end or a successor in it is true for ever. Their absence may be old. */
-  async readAt(attempt: Attempt, wanted: Wanted): Promise<Reading> {
+  /** Reads a record plainly. A retirement, an end or a successor in it is true for ever. Their absence may be old. */
+  readOnce(id: number, signal?: AbortSignal): Promise<Reading> {
+    return this.source.nodes.askOnce((attempt) => this.#readAt(attempt, { id }), signal);
+  }
+
+  async #readAt(attempt: Attempt, wanted: Wanted): Promise<Reading> {
     const { history } = this.source;
     const state = await history.state(attempt, "lineage", wanted, history.highest);
     const id = "id" in wanted ? wanted.id : holderOf(state, wanted.name);
@@ -46,7 +50,7 @@ export class Provider implements Guarantor {
    * standing, unless a plain reading already tells the caller enough.
    */
   async record(wanted: Wanted, isEnough: (plain: Reading) => boolean, signal?: AbortSignal) {
-    const read = () => this.source.nodes.ask((attempt) => this.readAt(attempt, wanted), signal);
+    const read = () => this.source.nodes.ask((attempt) => this.#readAt(attempt, wanted), signal);
     const plain = await read();
     if (isEnough(plain)) return plain.record;
     // No later reading is from below the block that this proves.

@@ -21,6 +21,8 @@ export interface Block extends SignedHeader {
 export interface Seen {
   height: number;
   time?: string;
+  /** The height is the ledger's last that counts, and a later block that was seen is undone. */
+  ended?: boolean;
 }
 
 /** Where one ledger is read. */
@@ -46,7 +48,9 @@ export class History {
     readonly guarantor?: Guarantor,
     seen?: Seen,
   ) {
-    this.#seen = seen?.time ? { height: seen.height, time: seen.time } : { height: 0 };
+    this.#seen = seen?.time
+      ? { height: seen.height, time: seen.time, ...(seen.ended && { ended: true }) }
+      : { height: 0 };
   }
 
   /** The newest block that has been verified. */
@@ -59,12 +63,17 @@ export class History {
     return this.#seen.height;
   }
 
+  /** Takes note of a proven end. No node need have an undone block, so none is demanded any more. */
+  endAt(end: { height: number } | undefined): void {
+    if (end && end.height < this.highest) this.#seen = { ...this.#seen, height: end.height, ended: true };
+  }
+
   /** Verifies a header that a node sent. */
   async believe(attempt: Attempt, message: CertifiedHeader | undefined): Promise<SignedHeader> {
     const signed = await this.trust.believe(this, attempt, message);
     const { height, time, matured_through } = signed.header;
     this.maturedThrough = Math.max(this.maturedThrough, matured_through);
-    if (height > this.highest) this.#seen = { height, time };
+    if (height > this.highest && !this.#seen.ended) this.#seen = { height, time };
     return signed;
   }
 
