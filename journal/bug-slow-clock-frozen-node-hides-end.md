@@ -1,5 +1,7 @@
 # After a rotation of keys, a slow clock and a frozen node hide a retired ledger's end from TypeScript
 
+**Closed.** The client no longer looks for an end at the ledger's own nodes: see [the TypeScript client on a proven standing](typescript-on-standing.md).
+
 **Found by.** A model, while making a test strict that an independent tester (a model) had found weakened.
 
 **How it shows.** A ledger was retired, and three of four validators have changed their keys since. The clock is 30 s slow, and one node of the provider is frozen.
