@@ -20,4 +20,12 @@ That trades the processor for the validators' links, which is worse, so it was u
 **Why no record can do it.** A flood with enough addresses uses each once in 2 s, or only once. Before the handshake, nothing tells such an address from that of a validator that has moved, or dials out from another than it published.
 So either both wait or neither does. A fix needs a cheap proof of membership in the first packet, which is a change of the protocol.
 
+**A proof in the first packet** was looked at again once [peers could agree on a protocol](peer-protocol-by-alpn.md), and was not built. This is reasoned, not measured.
+
+- The hello's claim cannot serve, since anyone who has linked once can repeat it.
+- A fresh signature by the dialler, with the claim that vouches for it, costs the listener two checks of signatures for each connection. A flood sends false ones, so those checks would need the same throttle.
+- A keyed hash is cheap enough, but needs a secret for each pair of validators. Only their signers could derive it, and a validator on 0.3 has none, so it would wait with the flood.
+
+The last is the one to try, once 0.3 no longer has to be a peer.
+
 **Test.** `TestEverySourceOfAHandshakeFloodBecomesASuspect` is expected to fail.

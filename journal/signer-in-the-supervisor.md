@@ -1,1 +1,99 @@
 # Hosting the signer in the supervisor
+
+This entry is about processes and files: where the signer runs, how a node reaches it, and what becomes of older homes. Other entries have [the signer's own rules](signer.md), and [how it knows a copy](signer-knows-a-copy.md).
+
+## The problem
+
+In 0.3.0 every node read the validator's keys, a builder's program included, and kept its votes in its own data folder. Two empty marker files told a wiped folder from a new one. A backup held both, so a restored
+home looked like a restart. With two homes of four put back in place, and the one validator that had the newest block down, a ledger forked within five seconds.
+
+## The connection
+
+A node gets a second socket from its supervisor, as file descriptor 3. The supervisor has opened one ledger's signer for it, so no request names a ledger.
+
+| Choice | Instead of | Why |
+| --- | --- | --- |
+| A socket of its own | The socket for orders | That carries JSON, and profiles of megabytes, which a vote would wait behind |
+| Frames of 6 bytes around `codec` | gRPC or `net/rpc` | Requests already have a bounded encoding. `net/rpc` starts any number of goroutines for a caller, and its decoder is not meant for hostile input |
+| Eight slots, each for one call | One call at a time, or a queue | A leader's seal must not wait behind a flush. The slot is both the call's number and the bound on calls |
+| Eight workers that take turns to read | A reader that hands requests on | The goroutine that wakes with a request answers it, on a stack that has already grown |
+
+Only the chosen design was built. A panic in a request ends that session and no other ledger's.
+
+These figures are from an AMD EPYC that was heavily loaded by other work, so they are upper bounds:
+
+| What | Cost |
+| --- | --- |
+| A small call, both ends in one process (`BenchmarkCall`) | 22 µs |
+| A call of 14 KB, about a vote among 150 validators | 45 µs |
+| A supervisor of 13 idle ledgers, among four validators, in 0.3.0 | 7.5 and 8.0 ms of processor time a second, in two runs |
+| The same with its signers | 18.9 and 21.6 |
+| Its 13 nodes together, in 0.3.0 | 53.5 |
+| Those nodes now, with other changes of this release | 52.4 |
+
+So a block costs a validator about 0.9 ms more. A profile of the supervisor gave the signers 0.76 s in 90 s: 37% for storing the record, 24% for checking a certificate, 16% for signing and 18% for the connection.
+Shared memory could save only part of the last, and would not serve a signer on another machine.
+
+## One signer for each run of a node
+
+The supervisor opens a signer before it starts a node, and closes it when the node has ended. Keeping it open for the supervisor's life was the other choice. But this way a held node frees its record for `harbor node run`
+and for `validator moved`, and a rotation works as it did, since a restart reads the keys again.
+
+A node that is offered no signer opens the same one in its own process. That serves `harbor node run`. It is also what makes a rolling upgrade work: a supervisor of 0.3.0 restarts its nodes on the new program before it replaces itself.
+
+Proofs of a key, for registering and rotating, stay in the command that makes the key. A node has no need of one, so its session cannot ask for one.
+
+## No record means a lost record
+
+The first plan copied the markers' rule: a home with no record and no data is new. But the most common backup is taken just after `validator init`, and would pass for new at every restore. So the rule was turned round.
+A record is begun at only two moments: when the first key is made, and when the home first hears of a launch while its record of the provider has been whole since before it. Any other missing record is lost.
+
+That one rule replaces three special cases: homes from before the markers, ledgers newer than a backup, and empty nodes of retired ledgers. Its price is that a founder who copies a fresh home to a server must run
+`validator moved`, since at the founding nobody can vouch for it. A devnet whose validators are all copies does that by itself.
+
+The records are in `signed/` and not beside the keys, because `signing/` may be a read-only volume.
+
+## Older homes, and going back
+
+| Case | What happens |
+| --- | --- |
+| The first start | The votes, the lock, the closing and any loss are merged into the record. Renaming `votes` to `voted` comes last, so a crash repeats the merge |
+| The old files are a restored backup | Their change time is later than their modification time, so the record counts as a copy. A plain `cp -r` is not noticed |
+| The operator goes back to 0.3.0 | It finds its marker without `whole`, takes its data for lost, and waits under R4 |
+| The operator upgrades again | Only 0.3.0 makes a file called `votes`, so that is merged too. A record never moves back |
+| The data is wiped while a rollback is possible | 0.3.0 may have signed from that folder, so the record counts as lost |
+| The ledger reaches rules 5 | The marker is deleted, and nothing in the node's folder can move the signer any more |
+
+Deleting the markers at the import looked cleanest, and was wrong: 0.3.0 would have taken itself for new, and signed without its lock. Making the folder unreadable to 0.3.0 fails in the same way, once the operator wipes it.
+So one marker stays on ledgers below rules 5, and only `internal/host/signed/older.go` knows of it.
+
+Until rules 5 a hostile node can write a false `votes` file, and so silence its own signer on its own ledger. Confinement must not count on the signer before then.
+
+A builder's program that was built with 0.3.0 is refused. Letting it run would have been easy, since the import copes with it. But it reads every key, and would sign behind the signer's back.
+The old supervisor cannot know that, so the new `validator restart` checks before it gives the order.
+
+## What was run
+
+| Run | Outcome |
+| --- | --- |
+| Two homes of four, copied while they ran, put back with their supervisors stopped | 0.3.0 forks after `cp -a`. Now nothing forks after `cp -a`, `rsync`, `rsync --inplace`, `tar` or a fresh copy, and all sign again once the fourth is back |
+| Four validators of 0.3.0 upgraded in turn under load, one of them back to 0.3.0 and up again, with three ledgers | All 27,000 transactions were saved, every ledger reached rules 5, and the audit passed |
+| The same with the old supervisors left running | All 39,000 were saved, and the audit passed |
+
+A wrong guess: a wiped node with an intact signer seemed to need no message of its own. A lone validator that was pointed at an empty data folder then blamed the network for two minutes. It now says that it lacks blocks which its signer has seen.
+
+## What went and came
+
+| | Went | Came |
+| --- | --- | --- |
+| Marker files | `whole`, `recovered-at-N` and, from rules 5, `ledger-ID.ran` | None |
+| Lines, without tests | About 160 for the markers | About 250 for the connection, 300 for hosting, 180 for older homes and 100 for the command |
+| Timers and thresholds | None | 15 s before a node names the lack of signed blocks, and 1 s between an old journal's two times |
+| Peer messages | None | None |
+
+## Not built: a short-lived key for parts
+
+Links have one already. Each process draws a TLS key, and the signer vouches for it once.
+
+For a block's parts it would save a leader a few calls of 22 µs. But parts pass through helpers, so each would have to carry the voucher, and four kinds of message would need a second form while 0.3 is a peer.
+It becomes worth that when a signer is milliseconds away.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,7 +35,10 @@ func eachKeptNode(t *testing.T, test func(*testing.T, keptNode)) {
 		require.NoError(t, err)
 		for _, genesis := range geneses {
 			t.Run(genesis.Name, func(t *testing.T) {
-				test(t, keptNode{t, h, genesis, validator.Node(h, genesis).Dir, h.Path("signing", fmt.Sprintf("ledger-%d.ran", genesis.Ledger))})
+				n := keptNode{t, h, genesis, validator.Node(h, genesis).Dir, h.Path("signing", fmt.Sprintf("ledger-%d.ran", genesis.Ledger))}
+				// Straight from its archive, it would be a restored backup.
+				n.dateVotes(time.Now().Add(time.Minute))
+				test(t, n)
 			})
 		}
 	})
@@ -45,6 +49,8 @@ func (n keptNode) path(name string) string { return filepath.Join(n.data, name) 
 func (n keptNode) write(path string, content []byte) {
 	require.NoError(n.t, os.WriteFile(path, content, 0o600))
 }
+
+func (n keptNode) dateVotes(at time.Time) { require.NoError(n.t, os.Chtimes(n.path("votes"), at, at)) }
 
 // start returns what the ledger's signer remembers as its node starts.
 func (n keptNode) start() signer.Status {
@@ -100,6 +106,17 @@ func TestALossThatAnOlderReleaseHadNotGotOverStaysOne(t *testing.T) {
 		require.NoError(t, os.RemoveAll(n.path("whole")))
 		require.True(t, n.start().Lost)
 		require.True(t, n.start().Lost)
+	})
+}
+
+func TestARestoredBackupOfAnOlderReleaseIsTakenForACopy(t *testing.T) {
+	eachKeptNode(t, func(t *testing.T, n keptNode) {
+		n.dateVotes(time.Now().Add(-time.Minute))
+		imported := n.start()
+		require.True(t, imported.Lost && imported.Copied)
+		require.NoError(t, signed.ConfirmMove(n.home, n.genesis.Ledger))
+		imported.Lost, imported.Copied = false, false
+		require.Equal(t, imported, n.start())
 	})
 }
 

@@ -41,6 +41,11 @@ func Consent(folder disk.FS, force bool) error {
 	})
 }
 
+// TakeForCopy is the opposite of Consent. It comes before an Import from files that have been copied.
+func TakeForCopy(folder disk.FS) error {
+	return amend(folder, true, func(s *state) { s.Lost, s.Copied = true, s.Copied || !s.Lost })
+}
+
 // Forget leaves the record of a validator that has never signed. One that has signed needs that only if the blocks
 // below its position are gone from every node, and it will then sign other blocks in their place.
 func Forget(folder disk.FS) error { return (&recordFile{fs: folder, now: time.Now}).rest(blank()) }

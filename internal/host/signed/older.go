@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"harbor/chain"
 	"harbor/codec"
@@ -82,6 +83,14 @@ func (o olderRelease) handOver() (err error) {
 }
 
 func (o olderRelease) importVotes(data disk.FS, isFirst bool) error {
+	// This comes first, since reading the journal writes it again.
+	if isCopy, err := isCopied(data); err != nil {
+		return err
+	} else if isCopy {
+		if err := signer.TakeForCopy(o.record); err != nil {
+			return err
+		}
+	}
 	past, err := voted.Past(data)
 	if err != nil {
 		return err
@@ -90,7 +99,7 @@ func (o olderRelease) importVotes(data disk.FS, isFirst bool) error {
 		return err
 	}
 	kept, isMarked := Inspect(o.home, o.genesis.Ledger), exists(markerPath(o.home, o.genesis.Ledger))
-	switch isRepeat := !kept.Lost && kept.Position.Round == past.Position.Round && kept.Position.Height == max(past.Position.Height, 1); {
+	switch isRepeat := kept.Lost == kept.Copied && len(past.Statements) > 0 && kept.Position == past.Position; {
 	case isRepeat:
 	case isMarked:
 		past.Lost = !o.has(wholeFile)
@@ -102,6 +111,16 @@ func (o olderRelease) importVotes(data disk.FS, isFirst bool) error {
 		past.Lost = len(past.Statements) == 0 && !o.has(wholeFile) && kept.Lost
 	}
 	return signer.Import(o.record, past)
+}
+
+// isCopied reports whether the old journal has changed well after it was written. A tool for backups sets the one time back, and cannot set the other.
+func isCopied(data disk.FS) (bool, error) {
+	file, err := data.Open(voted.OldFileName)
+	if err != nil {
+		return false, err
+	}
+	stamp, err := disk.StampOf(file)
+	return stamp.Changed.Sub(stamp.Modified) > time.Second, errors.Join(err, file.Close())
 }
 
 // closedAt returns the block at which this very folder has closed its ledger, or nil.
