@@ -46,6 +46,15 @@ A signer that moves on a commit certificate keeps it and hands it to the next no
 `BenchmarkCalmBlock` has 150 equal validators, so its lock has 101 signatures. One profile on a busy AMD EPYC gave 0.93 ms of processor time a block:
 0.41 for the lock and 0.39 for the two writes. One of those writes replaces the node's own. The connection is not in that figure.
 
+The simulator's exam charges for flushes, but not for the signer's check or its connection. These are the p99 of the farthest region, from `harbor-lab sim exam`.
+
+| Phase | Before | After |
+| --- | --- | --- |
+| Calm, mean of six seeds | 1,335 ms | 1,335 ms |
+| One validator's disk does 40 operations a second, one seed | 1,351 ms | 1,423 ms |
+
+So the fourth flush shows on a very slow disk. In one seed of seven, the p99 after a thaw rose from 1,439 to 2,047 ms. That was not traced.
+
 The two copies of a record lie in one file, so they share a flush. Writes take turns between two places, so a torn one leaves the record before.
 They overwrite pages that exist already, where the old journal grew with each vote.
 

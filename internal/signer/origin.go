@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"errors"
 	"time"
 
 	"harbor/chain"
@@ -45,6 +46,8 @@ func (r *record) isCopy(stamp disk.Stamp) bool {
 type lateWrite struct{ at chain.Time }
 
 func (lateWrite) Error() string { return "the write came late" }
+
+func isLate(err error) bool { return errors.As(err, new(lateWrite)) }
 
 func (f *recordFile) checkOrigin() error {
 	stamp, err := disk.StampOf(f.file)

@@ -127,10 +127,13 @@ func readTrust(file disk.File) trust {
 // store makes a state durable.
 func (f *recordFile) store(s *state) error {
 	if f.file != nil && f.trust.standsFor(s.trust) {
-		isStored := bytes.Equal(codec.Encode(&f.last.Status), codec.Encode(&s.Status))
-		// A new file also gets round a sector that has gone bad, and a flush that has failed.
-		if isStored || f.last.Origin.allowsWriteAt(f.now()) && f.overwrite(s) == nil {
+		if bytes.Equal(codec.Encode(&f.last.Status), codec.Encode(&s.Status)) {
 			return nil
+		}
+		if f.last.Origin.allowsWriteAt(f.now()) {
+			if err := f.overwrite(s); !isLate(err) {
+				return f.giveUpOn(err)
+			}
 		}
 	}
 	held := f.last
@@ -188,11 +191,20 @@ func (f *recordFile) flushLast() error {
 
 func (f *recordFile) renew(s *state, atRest bool) error {
 	err := f.replace(s, origin{Written: chain.TimeOf(f.now()), AtRest: atRest})
-	if late, isLate := errors.AsType[lateWrite](err); isLate {
+	if late, found := errors.AsType[lateWrite](err); found {
 		// The disk stalled, or its clock is ahead. A record that is still late is only taken for a copy after a crash.
 		err = f.replace(s, origin{Written: late.at.Add(late.at.Since(f.last.Origin.Written)), AtRest: atRest})
 	}
-	if _, isLate := errors.AsType[lateWrite](err); err == nil || isLate {
+	if isLate(err) {
+		return nil
+	}
+	return f.giveUpOn(err)
+}
+
+// giveUpOn drops a file whose write has failed, since nobody knows what it then holds. The next start makes a new
+// one, which also gets round a sector that has gone bad.
+func (f *recordFile) giveUpOn(err error) error {
+	if err == nil {
 		return nil
 	}
 	return errors.Join(fmt.Errorf("storing the signer's record: %w; free some space or repair the disk, then start again", err), f.close())

@@ -57,7 +57,7 @@ var bugs = []bug{
 		"\tif packet.After.Length > p.Updates.Length {\n\t\tset = trusted\n\t} else if err != nil {\n\t\treturn err\n\t}\n\tfor i := range updates"},
 	{"updates counted but not applied", "internal/crosschain/consumer/packet.go", "p.moveP(b.Context, p.Newest, set)", "p.moveP(b.Context, p.Newest, trusted)"},
 	{"stale packet moves P", "internal/crosschain/consumer/packet.go", "\tif p.isFresh(header, b.Time) {", "\tif true {"},
-	{"ignored lease", "internal/crosschain/consumer/role.go", "p.P.Time.Add(p.Settings.TrustPeriod)", "chain.EndOfTime"},
+	{"ignored lease", "internal/crosschain/consumer/terms.go", "p.P.Time.Add(p.Settings.TrustPeriod)", "chain.EndOfTime"},
 	{"lease from arrival time", "internal/crosschain/consumer/packet.go", "p.moveP(b.Context, p.Newest, set)", "p.moveP(b.Context, providerBlock{header.Height, b.Time}, set)"},
 
 	// A transfer ends exactly once.
