@@ -12,9 +12,9 @@ had a whole safety rule, R6, for old peers behind a cut. Those second ways had f
 | Delete it, and let old peers link | Unsafe. They speak the same version of the links, and a wiped one's answer would pass for an intact one |
 | **Delete it, and drop a peer whose status announces rules below version 4** | Chosen |
 
-**What went.** 136 lines of Go for 28 new ones, 21 lines of the Spin model with one of its cases, rule R6, two fields of each peer, and ten tests.
+**What went.** 136 lines of Go for 28 new ones, 19 lines of the Spin model with one of its cases, rule R6, two fields of each peer, and ten tests.
 Two more tests, of followers with slow clocks, now run against current peers. The Go client no longer accepts a proof that lacks the application's version,
-and `harbor validator rotate` no longer works round a supervisor that remembers no keys. The other rules keep their numbers, so that older entries here stay readable.
+and `harbor validator rotate-key` no longer works round a supervisor that remembers no keys. The other rules keep their numbers, so that older entries here stay readable.
 
 **What stays.** Data that any release stored still opens, and old blocks replay under their own rules. A ledger that is still on rules 1 or 2 moves on
 once its validators run this release, so validators still skip a leader who puts that off. Its test used to tell the leader that its peers were old.
