@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/api"
+	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/ledger/ledgertest"
@@ -86,4 +87,21 @@ func TestAProfileThatSawABlockWhichAVoteGaveUpCanStillRead(t *testing.T) {
 	require.Zero(t, w.paid(c.Open("quill", 1, 1)))
 	stored.Merge(c.Profile())
 	require.Equal(t, kept, w.connect(stored, client.Options{}).Open("quill", 1, 1).Seen())
+}
+
+func TestNoQueryIsAnsweredFromABlockWhichAVoteGaveUp(t *testing.T) {
+	w := newRetiredWorld(t)
+	kept := w.bad.Blocks().Last()
+	w.Edit(func(n *ledgertest.Network) { n.VoteEnd("quill", kept) })
+	through := func(urls ...string) *client.Ledger {
+		profile := w.profile()
+		profile.URLs = map[string][]string{"quill": urls}
+		return w.connect(profile, client.Options{}).Open("quill", 1, 1)
+	}
+
+	_, err := client.Query(t.Context(), through(w.good.URL), app.Supply, struct{}{})
+	require.ErrorContains(t, err, "was undone")
+	_, err = through(w.good.URL).QueryUnverified(t.Context(), "supply", []byte("{}"))
+	require.ErrorContains(t, err, "was undone")
+	require.Zero(t, w.paid(through(w.good.URL, w.bad.URL)))
 }

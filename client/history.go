@@ -12,6 +12,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client/internal/nodes"
+	"harbor/client/internal/verify"
 )
 
 // OpeningBalance is the kind of a history's first entry, whose amount is what the account held as the ledger started.
@@ -60,7 +61,10 @@ func (l *Ledger) readHistory(ctx context.Context, account chain.Address, trustsI
 	if err := l.checkNameBy(&fate); err != nil {
 		return err
 	}
-	closing, err := Query(ctx, l, app.Balance, app.BalanceRequest{Account: account})
+	// A node keeps only its newest state, so the entries must add up to that even if it was undone.
+	closing, err := despiteUndone(ctx, l, func() (Answer[uint64], error) {
+		return verify.Query(ctx, l.verifier.WithUndone(), app.Balance, app.BalanceRequest{Account: account})
+	})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,7 +27,7 @@ func Query[Request, Value any](ctx context.Context, l *Ledger, query *app.Query[
 	if err := l.ready(ctx); err != nil {
 		return Answer[Value]{}, err
 	}
-	return despiteUndone(ctx, l, func() (Answer[Value], error) { return verify.Query(ctx, l.verifier, query, request) })
+	return fromKeptBlock(ctx, l, func() (Answer[Value], error) { return verify.Query(ctx, l.verifier, query, request) })
 }
 
 // QueryPages follows a paged query from a first request to its end. Take is given each page, and
@@ -47,12 +48,16 @@ func (l *Ledger) QueryJSON(ctx context.Context, query app.AnyQuery, request []by
 	if err := l.ready(ctx); err != nil {
 		return Answer[json.RawMessage]{}, err
 	}
-	return despiteUndone(ctx, l, func() (Answer[json.RawMessage], error) { return l.verifier.QueryJSON(ctx, query, request) })
+	return fromKeptBlock(ctx, l, func() (Answer[json.RawMessage], error) { return l.verifier.QueryJSON(ctx, query, request) })
 }
 
 // QueryUnverified takes a node's word for the answer. It is for a caller that lacks the
 // application's code, without which there is nothing to run over a proof.
 func (l *Ledger) QueryUnverified(ctx context.Context, name string, request []byte) (Answer[json.RawMessage], error) {
+	return fromKeptBlock(ctx, l, func() (Answer[json.RawMessage], error) { return l.queryUnverified(ctx, name, request) })
+}
+
+func (l *Ledger) queryUnverified(ctx context.Context, name string, request []byte) (Answer[json.RawMessage], error) {
 	message := &harborv1.QueryRequest{Name: name, RequestJson: string(request), MinHeight: l.Seen()}
 	response, err := ask(ctx, l, func(ctx context.Context, n *nodes.Node) (*harborv1.QueryResponse, error) {
 		// Without a header, nothing else would show that the port has passed to another ledger.
@@ -63,13 +68,15 @@ func (l *Ledger) QueryUnverified(ctx context.Context, name string, request []byt
 		if err == nil && (response.Height < message.MinHeight || response.Failure == "" && !json.Valid([]byte(response.AnswerJson))) {
 			return nil, errors.New("it sent an old or malformed answer")
 		}
-		return response, err
+		return response, cmp.Or(err, l.verifier.CheckCounts(response.GetHeight()))
 	})
 	if err != nil {
 		return Answer[json.RawMessage]{}, err
 	}
+	answer := Answer[json.RawMessage]{Height: response.Height, Time: chain.Time(response.TimeMs)}
 	if response.Failure != "" {
-		return Answer[json.RawMessage]{}, fmt.Errorf("%.400s (%.32s)", response.Detail, response.Failure)
+		return answer, fmt.Errorf("%.400s (%.32s)", response.Detail, response.Failure)
 	}
-	return Answer[json.RawMessage]{Value: json.RawMessage(response.AnswerJson), Height: response.Height, Time: chain.Time(response.TimeMs)}, nil
+	answer.Value = json.RawMessage(response.AnswerJson)
+	return answer, nil
 }

@@ -81,3 +81,16 @@ func despiteUndone[T any](ctx context.Context, l *Ledger, read func() (T, error)
 	l.remember(Known{Height: l.Seen(), Ended: true})
 	return read()
 }
+
+// fromKeptBlock repeats a query that was answered from an undone block, as by a follower that has not heard of the
+// ledger's end. It is a plain read, so it asks the provider only about an answer that seems old, and goes on without it.
+func fromKeptBlock[Value any](ctx context.Context, l *Ledger, query func() (Answer[Value], error)) (Answer[Value], error) {
+	answer, err := despiteUndone(ctx, l, query)
+	if answer.Height == 0 || l.verifier.IsProvider() || l.client.verifier.SeemsRecent(answer.Time) {
+		return answer, err
+	}
+	if _, _ = nodes.Briefly(ctx, l.tracker.Glimpse); l.verifier.CheckCounts(answer.Height) == nil {
+		return answer, err
+	}
+	return query()
+}

@@ -80,6 +80,8 @@ type Ledger struct {
 	Pool    *nodes.Pool
 	network *Network
 	seen    *seen
+	// takesUndone is set by WithUndone.
+	takesUndone bool
 }
 
 // seen is the newest block that has been verified on a ledger. All its pools share one, so that none reads behind another.
@@ -103,7 +105,7 @@ func (w *Network) Ledger(pool *nodes.Pool) *Ledger {
 		w.seen[id] = new(seen)
 		w.seen[id].height.Store(w.Memory.Height(id))
 	}
-	return &Ledger{pool, w, w.seen[id]}
+	return &Ledger{Pool: pool, network: w, seen: w.seen[id]}
 }
 
 // IsProvider reports whether the ledger is the provider.
@@ -124,6 +126,21 @@ func (l *Ledger) Seen() uint64 {
 
 // EndAt takes the ledger's last block that counts. No node need have a later one.
 func (l *Ledger) EndAt(height uint64) { l.seen.end.Store(&height) }
+
+// CheckCounts refuses a node's answer from a block that is known to be past the ledger's end.
+func (l *Ledger) CheckCounts(height uint64) error {
+	if end := l.seen.end.Load(); end != nil && height > *end && !l.takesUndone {
+		return fmt.Errorf("it answered from block %d, which was undone, since the ledger has ended at block %d", height, *end)
+	}
+	return nil
+}
+
+// WithUndone returns the ledger for a caller that tells undone blocks from kept ones itself.
+func (l *Ledger) WithUndone() *Ledger {
+	whole := *l
+	whole.takesUndone = true
+	return &whole
+}
 
 // LastSeen returns the highest header that this run has verified, or nil.
 func (l *Ledger) LastSeen() *Header { return l.seen.newest.Load() }

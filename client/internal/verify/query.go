@@ -41,6 +41,9 @@ func prove[Value any](ctx context.Context, l *Ledger, query app.AnyQuery, reques
 	floor := l.Seen()
 	best, err := nodes.AskFresh(ctx, l.Pool, 0, func(ctx context.Context, n *nodes.Node) (o outcome[Value], _ error) {
 		header, response, err := l.askProof(ctx, n, query, request, floor)
+		if err == nil {
+			err = l.CheckCounts(header.Header.Height)
+		}
 		if err != nil {
 			return o, err
 		}

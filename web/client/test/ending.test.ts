@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, before, type TestContext, test } from "node:test";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { GetBlocksResponseSchema, GetHeaderRequestSchema } from "../src/api.js";
+import { GetBlocksResponseSchema, GetHeaderRequestSchema, QueryResponseSchema } from "../src/api.js";
 import { Client, ExpiredError, Key, type Profile, parseTransaction, pay, type Transaction } from "../src/index.js";
 import { Provider } from "../src/standing/provider.js";
 import { Devnet, eventually } from "./devnet.js";
@@ -74,6 +74,22 @@ test("a profile that has seen a block past the end can still read the ledger", a
   const client = new Client({ ...profile, ledgers: { tessel } }, { patienceMs: 2000 });
   assert.ok(await (await client.ledger(2)).queryUnverified("supply"));
   assert.deepEqual(client.profile.ledgers?.tessel, { ...tessel, height, ended: true });
+});
+
+test("no query is answered from a block past the end", async () => {
+  let ahead: string | undefined;
+  const oneIsAhead: typeof fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    if (!String(url).endsWith("/Query") || !response.ok) return response;
+    const given = fromBinary(QueryResponseSchema, new Uint8Array(await response.clone().arrayBuffer()));
+    if (given.proof.length === 0) ahead ??= String(url);
+    if (String(url) !== ahead) return response;
+    const undone = { ...given, height: given.height + 1n, answerJson: '"undone"' };
+    return new Response(toBinary(QueryResponseSchema, undone), { headers: { "content-type": "application/proto" } });
+  };
+  const tessel = await new Client(profile, { fetch: oneIsAhead }).ledger(2);
+  assert.notEqual(await tessel.queryUnverified("supply"), "undone");
+  assert.ok(ahead);
 });
 
 test("without the provider they are undecided, also to a clock that shows the time of the last block", async (t) => {

@@ -11,7 +11,7 @@ import type { Standing } from "../light/standing.js";
 import { checkServes } from "../nodes/nodes.js";
 import { briefly, type Cancellable } from "../nodes/waiting.js";
 import type { Catalog, Entry } from "../standing/catalog.js";
-import { latestHeader } from "../verify/latest.js";
+import { isOldMs, latestHeader } from "../verify/latest.js";
 import { Application, fetchDescription } from "./application.js";
 import { type EventOptions, type EventPage, EventReader } from "./events.js";
 import { FormCheck } from "./forms.js";
@@ -148,29 +148,41 @@ export class Ledger {
     const { nodes, history } = this.#source;
     const ask = () => {
       const message = { name, requestJson: stringifyExact(request), minHeight: BigInt(history.highest) };
-      // An answer does not say whose it is.
-      return nodes.ask(
-        (attempt) => Promise.all([attempt.service.query(message, attempt.options), checkServes(attempt, this.domain)]),
-        signal,
-      );
+      return nodes.ask(async (attempt) => {
+        const { service, options } = attempt;
+        // An answer does not say whose it is.
+        const [answer] = await Promise.all([service.query(message, options), checkServes(attempt, this.domain)]);
+        if (history.isUndone(answer.height)) throw new Error(`its block ${answer.height} was undone`);
+        return answer;
+      }, signal);
     };
-    const [answer] = await this.#readLatest(ask, signal);
+    let answer = await this.#readLatest(ask, signal);
+    // A follower may not have heard of the ledger's end. This is a plain read, so it goes on without the provider.
+    if (isOldMs(Number(answer.timeMs))) await this.#glimpseEnd(signal);
+    if (history.isUndone(answer.height)) answer = await ask();
     if (answer.failure) throw new QueryError(answer.failure, answer.detail);
     return parseExact(answer.answerJson) as T;
   }
 
   /** Runs a read that demands the highest block seen. If no node serves it, that block may have been undone. */
   async #readLatest<T>(read: () => Promise<T>, signal?: AbortSignal): Promise<T> {
-    const [{ id, history }, { provider }] = [this.#source, this.#catalog];
+    const { history } = this.#source;
     const demanded = history.highest;
     try {
       return await read();
     } catch (error) {
-      if (id === 0 || !(error instanceof UnreachableError)) throw error;
-      await briefly(async (brief) => history.endAt((await provider.readOnce(id, brief)).record?.end), signal);
+      if (!(error instanceof UnreachableError)) throw error;
+      await this.#glimpseEnd(signal);
       if (history.highest >= demanded) throw error;
       return read();
     }
+  }
+
+  /** Gives the provider a moment to say where the ledger has ended. */
+  async #glimpseEnd(signal?: AbortSignal): Promise<void> {
+    const [{ id, history }, { provider }] = [this.#source, this.#catalog];
+    if (id === 0) return;
+    await briefly(async (brief) => history.endAt((await provider.readOnce(id, brief)).record?.end), signal);
   }
 }
 

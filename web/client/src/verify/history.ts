@@ -39,6 +39,7 @@ export class History {
   rules = 0;
   maturedThrough = 0;
   #seen: Seen;
+  #end = Number.POSITIVE_INFINITY;
   /** How many blocks to ask for. */
   #count = pageBlocks;
 
@@ -65,7 +66,13 @@ export class History {
 
   /** Takes note of a proven end. No node need have an undone block, so none is demanded any more. */
   endAt(end: { height: number } | undefined): void {
+    this.#end = end?.height ?? this.#end;
     if (end && end.height < this.highest) this.#seen = { ...this.#seen, height: end.height, ended: true };
+  }
+
+  /** Says whether a block is known to be past the ledger's end. */
+  isUndone(height: number | bigint): boolean {
+    return height > this.#end;
   }
 
   /** Verifies a header that a node sent. */

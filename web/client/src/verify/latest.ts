@@ -10,7 +10,10 @@ const oldAfterMs = 5000;
 const mostNodes = 8;
 
 /** Says whether a block is worth a second look. The clock may be wrong, so nothing else may follow from this. */
-export const looksOld = ({ time }: Header, afterMs = oldAfterMs) => Math.abs(Date.now() - parseTime(time)) > afterMs;
+export const looksOld = ({ time }: Header, afterMs = oldAfterMs) => isOldMs(parseTime(time), afterMs);
+
+/** Is `looksOld` for a block's time. */
+export const isOldMs = (timeMs: number, afterMs = oldAfterMs) => Math.abs(Date.now() - timeMs) > afterMs;
 
 /** Returns a header no older than any seen. If that looks old, more nodes get a moment to show a later one. */
 export async function latestHeader({ nodes, history }: Source, signal?: AbortSignal): Promise<SignedHeader> {
