@@ -73,18 +73,14 @@ func (p *program) describedLedger(ctx context.Context, name string, describe des
 	if l.Ledger, err = p.ledger(ctx, name); err != nil {
 		return l, err
 	}
-	if l.code, err = p.applicationOf(ctx, l.Ledger, describe); err == nil {
-		l.description, err = descriptionOf(ctx, l.Ledger, l.code, describe)
+	switch l.code, err = p.applicationOf(ctx, l.Ledger, describe); {
+	case err != nil:
+	case l.code != nil:
+		l.description = l.code.Describe()
+	default:
+		l.description, err = describe(l.Ledger, ctx)
 	}
 	return l, err
-}
-
-// descriptionOf asks the nodes only if the program lacks the ledger's code.
-func descriptionOf(ctx context.Context, ledger *client.Ledger, code *app.Application, describe describer) (*schema.Application, error) {
-	if code != nil {
-		return code.Describe(), nil
-	}
-	return describe(ledger, ctx)
 }
 
 // A shownOperation is one line of `app show`.

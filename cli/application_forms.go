@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbor/app/schema"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/crosschain/provider"
 )
 
 // errOtherForm is why a built-in command cannot be used on a ledger.
@@ -16,21 +18,37 @@ var errOtherForm = errors.New("`harbor app show` lists its operations, and `harb
 // checkBuiltIn refuses built-in operations that a ledger would read differently. A transaction names only an
 // operation's kind, and a builder may have given that kind other arguments.
 func (p *program) checkBuiltIn(ctx context.Context, ledger *client.Ledger, operations ...chain.Operation) error {
-	// One node is enough to confirm an application that the genesis names. Any other description must be signed.
-	code, err := p.applicationOf(ctx, ledger, (*client.Ledger).DescribeUnverified)
+	if isProvider(ledger) {
+		return compareForms(ledger, provider.Application.Describe(), operations)
+	}
+	name, err := ledger.Application(ctx)
 	if err != nil {
 		return err
 	}
-	description, err := descriptionOf(ctx, ledger, code, (*client.Ledger).Describe)
-	if err != nil {
+	code, _ := p.application(name) // A program that lacks it asks the nodes.
+	if code != nil && !slices.Contains(builtInApplications(), code) {
+		return compareForms(ledger, code.Describe(), operations)
+	}
+	description, err := ledger.DescribeUnverified(ctx)
+	// One node is enough to confirm a built-in application that the genesis names.
+	if err != nil || code != nil && compareForms(ledger, description, operations) == nil {
 		return err
 	}
+	// A profile that reaches only a follower or a proxy gets no signed description. No argument is written
+	// by the node's word, so a false one can do no more than let a user's mistake through.
+	if signed, err := ledger.Describe(ctx); err == nil {
+		description = signed
+	}
+	return compareForms(ledger, description, operations)
+}
+
+func compareForms(ledger *client.Ledger, description *schema.Application, operations []chain.Operation) error {
 	for _, operation := range operations {
 		theirs, err := description.Operation(operation.Kind)
 		if err != nil {
 			return fmt.Errorf("%s has no operation %q; %w", ledger.Name(), operation.Kind, errOtherForm)
 		}
-		if ours, isKnown := builtInForm(operation.Kind); isKnown && !isProvider(ledger) && !ours.ReadsLike(theirs.Arguments) {
+		if ours, isKnown := builtInForm(operation.Kind); isKnown && !ours.ReadsLike(theirs.Arguments) {
 			return fmt.Errorf("on %s, %q takes %v, but this command writes %v; %w", ledger.Name(), operation.Kind, theirs.Arguments, ours, errOtherForm)
 		}
 	}

@@ -11,7 +11,9 @@ import (
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/host/console"
 	"harbor/internal/host/home"
+	"harbor/internal/host/supervisor"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
 )
@@ -77,6 +79,11 @@ func TestABuiltInCommandSignsNothingThatTheLedgerReadsDifferently(t *testing.T) 
 	}
 	require.NotContains(t, mustRunOffline(t, h, "pay --to dave --amount 1 --sign-only"+flags), "unchecked")
 
+	behindFollower := homeOn(t, marketOf(sell, payments.Pay))
+	require.NotContains(t, mustRunOffline(t, behindFollower, "pay --to dave --amount 1 --sign-only"+flags), "unchecked")
+	_, refusal := runOffline(t, behindFollower, "", "item sell --item 7 --price 500"+flags)
+	require.Contains(t, refusal, `"sell" takes`)
+
 	// A vault reaches no node, so the check is left to the machine that sends.
 	online, err := h.Profile()
 	require.NoError(t, err)
@@ -100,6 +107,16 @@ func TestAppShowMarksOperationsThatAreNotYetInForce(t *testing.T) {
 
 	old := describedLedger{description: payments.Application.Describe()}.shownOperations(&client.Status{Terms: chain.Terms{Version: 1}, Rules: chain.AssetRules})
 	require.Equal(t, shownOperation{app.Sponsor.Describe(), "version 3 of Harbor's rules"}, old[len(old)-1])
+}
+
+type shares [3]uint8
+
+func (s *shares) UnmarshalJSON(text []byte) error { return json.Unmarshal(text, (*[3]uint8)(s)) }
+
+func TestAnOperatorIsToldWhyAProgramRefusesItsApplication(t *testing.T) {
+	market := marketOf(app.NewOperation("split", func(*app.Context, shares) error { return nil }))
+	built := newProgram(console.Standard(), []*app.Application{market}).build()
+	require.ErrorContains(t, built.Check("./market", supervisor.Need{Application: "market"}), "cli.shares has an UnmarshalJSON")
 }
 
 // A price is in cents, and is written in dollars.

@@ -131,7 +131,7 @@ func (p *program) checkHandedOver(ctx context.Context, launch *provider.LedgerDe
 // checkInstalled asks the validator's host, if this is it. Elsewhere, all that shows what the operator
 // has installed is this program.
 func (p *program) checkInstalled(ctx context.Context, validator string, need supervisor.Need) error {
-	own := supervisor.Build{Applications: p.build().Applications, Rules: chain.NewestRules}
+	own := p.build().Build
 	if need.Application == provider.Application.Name {
 		own.Applications[need.Application] = provider.Application.Version
 	} else if h, config := p.hostOf(validator); config != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/app"
+	"harbor/apps/payments"
 	"harbor/internal/host/home"
 	"harbor/internal/ledger/ledgertest"
 )
@@ -49,7 +50,7 @@ func TestABatchThatIsFinishedByOnePathFreesItsOthers(t *testing.T) {
 func TestAFileWhoseRowsWereAllRefusedMayChangeOnceTheyHaveExpired(t *testing.T) {
 	t.Parallel()
 	// Nodes refuse every payment in this ledger's own currency.
-	h := homeOn(t, &app.Application{Name: "closed", Version: 1})
+	h := homeOn(t, marketOf(payments.Pay.Since(2)))
 	importAlice(t, h)
 	path := filepath.Join(t.TempDir(), "rows.csv")
 	run := func(flags string) string {
@@ -72,7 +73,7 @@ func TestAFileWhoseRowsWereAllRefusedMayChangeOnceTheyHaveExpired(t *testing.T) 
 func TestOfRunsOfOneFileThatStartTogetherOnlyOneSends(t *testing.T) {
 	t.Parallel()
 	// Nodes refuse every payment, so the first run leaves its row open.
-	h := homeOn(t, &app.Application{Name: "closed", Version: 1})
+	h := homeOn(t, marketOf(payments.Pay.Since(2)))
 	importAlice(t, h)
 	for round := range 4 {
 		path := filepath.Join(t.TempDir(), "rows.csv")

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"fmt"
 	"io"
 	"runtime"
 	"runtime/debug"
@@ -41,9 +43,12 @@ func (p *program) build() build {
 			}
 		}
 	}
+	b.Refused = map[string]string{}
 	for _, name := range p.applicationNames() {
 		if application, err := p.application(name); err == nil {
 			b.Applications[name] = application.Version
+		} else {
+			b.Refused[name] = err.Error()
 		}
 	}
 	return b
@@ -71,7 +76,7 @@ func (p *program) versionCommand() *cobra.Command {
 					console.Row(w, "Signatures", b.Signatures+", since "+b.VectorOff)
 				}
 				for _, name := range p.applicationNames() {
-					console.Row(w, "Application "+name, b.Applications[name])
+					console.Row(w, "Application "+name, cmp.Or(b.Refused[name], fmt.Sprint(b.Applications[name])))
 				}
 			})
 		},

@@ -39,9 +39,12 @@ The check now uses reflection alone.
 | **Compare, with as much proof as the case needs** | Chosen |
 
 The name of a ledger's application is proven, and kept in the profile. If it is a built-in one, one node's description confirms it, in a call that runs beside the one for the fee.
-Any other ledger needs the description that over a third of the power has signed, unless the program holds the application's code. Fields must agree in name, order and type. Limits and trailing added fields may differ, since those lead to a refusal and never to a misreading.
+Any other ledger needs the description that over a third of the power has signed, unless the program holds the application's code.
+The first version failed without those signatures. An independent tester (a model) showed that this stopped every payment on the example auction through a follower or haproxy, so one node's description now serves there.
+Fields must agree in name, order and type. Limits and trailing added fields may differ, since those lead to a refusal and never to a misreading.
 
 A vault can ask nobody. Its output says `unchecked`, and `harbor tx send` checks it. In TypeScript the transaction carries the same mark to `send`.
 
-**Not covered.** A builder may call an application `payments`. If that one reorders `pay`, and the node that is asked lies about it, the command signs. `Operation.With` in a Go program is not checked.
+**Not covered.** Where one node's word is taken, a liar can let a user's mistake through, as 0.3.0 always did.
+ `Operation.With` in a Go program is not checked.
 Nor are TypeScript bytes that were signed offline and stored without their mark.

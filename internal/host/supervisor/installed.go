@@ -42,6 +42,8 @@ type Build struct {
 	// Links is the version of the links between nodes. Programs before 0.2.0 do not say.
 	Links        int               `json:"links,omitempty"`
 	Applications map[string]uint32 `json:"applications"`
+	// Refused says why the program cannot run each other application that it holds.
+	Refused map[string]string `json:"refused_applications,omitempty"`
 	// Signer is the version of the connection between a node and its signer. Programs before 0.4.0 have none.
 	Signer int `json:"signer,omitempty"`
 }
@@ -87,6 +89,9 @@ func (s *supervisor) programFor(installed *installation, config *Config, genesis
 	}
 	if _, builtIn := installed.Applications[application]; builtIn || isProvider {
 		return installed.or(s.Program), nil
+	}
+	if installed.Refused[application] != "" {
+		return program{}, installed.Check(installed.path, Need{Application: application})
 	}
 	return program{}, fmt.Errorf("the application %q is not installed; name its program under [programs] in %s and run `harbor validator restart`",
 		application, ConfigPath(s.Home))
@@ -160,6 +165,8 @@ func withoutSecrets(environment []string) []string {
 // Check returns what the build lacks. program names it in the message.
 func (b Build) Check(program string, need Need) error {
 	switch have := b.Applications[need.Application]; {
+	case b.Refused[need.Application] != "":
+		return fmt.Errorf("%s cannot run the application %q, so tell its builder: %s", program, need.Application, b.Refused[need.Application])
 	case have == 0:
 		return fmt.Errorf("the application %q is not installed, since %s lacks it", need.Application, program)
 	case have < need.Version:

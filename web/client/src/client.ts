@@ -86,12 +86,17 @@ export class Client {
     return receipt;
   }
 
-  async #proveFate({ id, prover }: Entry, receipt: Receipt, signal?: AbortSignal): Promise<Fate> {
+  async #proveFate({ id, prover }: Entry, receipt: Receipt, signal?: AbortSignal): Promise<Fate | undefined> {
     try {
       if (id === 0) await this.#catalog.provider.recent(signal);
       return await prover.fate(signal);
     } catch (cause) {
-      throw cause instanceof UnreachableError ? new UndecidedError(receipt.id, cause) : cause;
+      if (!(cause instanceof UnreachableError)) throw cause;
+      // Nothing can undo a block of the provider, and a failure did nothing.
+      if (id === 0 || receipt.status === "failed") return undefined;
+      const advice =
+        "no node proves that its block still counts; to verify only that it was saved, pass { offline: true }";
+      throw new UndecidedError(receipt.id, cause, advice);
     }
   }
 

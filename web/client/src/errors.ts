@@ -80,8 +80,9 @@ export class UndecidedError extends Error {
   constructor(
     readonly id: string,
     cause: unknown,
+    advice = "send the same bytes again before you sign a new one",
   ) {
-    super(`the fate of transaction ${id} is not known; send the same bytes again before you sign a new one`, { cause });
+    super(`the fate of transaction ${id} is not known; ${advice}`, { cause });
   }
 }
 

@@ -127,6 +127,12 @@ test("a stuck node behind a balancer's one URL does not use up the patience", as
   assert.equal((await provider.standing()).state, "running");
 });
 
+test("a builder's ledger takes a built-in payment through one URL", async () => {
+  const ledgers = { quill: { id: 1, slot: 1, height: 0, application: "auction" } };
+  const shop = new Client({ ...profile, ledgers, providers: profile.providers.slice(0, 1) });
+  assert.equal((await payOn(await shop.ledger(1))).status, "succeeded");
+});
+
 test("a payment and a plain read ask for no standing", async () => {
   const names: string[] = [];
   const quill = await through(({ name, pass }) => {
@@ -151,13 +157,18 @@ test("on rules 4, old nodes' word ends a reader, but refuses no cursor", async (
   const { id, height } = await payOn(quill, account);
   assert.equal((await quill.standing()).state, "unproven");
   assert.deepEqual(await deposits(quill, `${height}:0@1`), [id]);
+  const marks = [];
+  for await (const { unproven } of quill.events({ after: `${height}:0@1` })) marks.push(unproven);
+  assert.deepEqual(marks.slice(-2), [undefined, true]);
   await assert.rejects(deposits(quill, "999999:0@1"), UnreachableError);
 });
 
 test("silence leaves a receipt undecided, unless the caller says that it is offline", async () => {
   const receipt = await payOn(await new Client(profile).ledger(1));
   const vault = through(() => Promise.reject(new TypeError("fetch failed")), 300);
-  await assert.rejects(vault.verifyReceipt(receipt), { name: "UndecidedError" });
+  await assert.rejects(vault.verifyReceipt(receipt), { name: "UndecidedError", message: /offline: true/ });
+  const final = await payOn(await new Client(profile).ledger(0));
+  assert.deepEqual(await vault.verifyReceipt(final), final);
   assert.deepEqual(await vault.verifyReceipt(receipt, { offline: true }), receipt);
 });
 

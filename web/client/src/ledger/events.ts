@@ -19,6 +19,8 @@ class PrunedError extends UnreachableError {}
 export interface EventPage {
   events: PlacedEvent[];
   cursor: string;
+  /** Marks one last, empty page, if the pages end on the word of nodes of release 0.3.0. There may be more events. */
+  unproven?: true;
 }
 
 /** Which events to read. */
@@ -107,6 +109,8 @@ export class EventReader {
     }
     await proving;
     if (isPast(cursor, ledger.history.highest) && goal?.state !== "ended") refuseCursor(ledger, goal);
+    if (goal?.state === "unproven")
+      yield { events: [], cursor: cursorAt(ledger.id, cursor.height, cursor.passed), unproven: true };
     return undefined;
   }
 

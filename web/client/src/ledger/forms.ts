@@ -45,9 +45,10 @@ export class FormCheck {
   async #checkAnew(kind: string): Promise<void> {
     const formIn = ({ operations }: Description) => operations.find(({ name }) => name === kind)?.arguments;
     const fits = (form?: Type) => form !== undefined && readAlike(form, forms.get(kind));
-    // One node is enough to confirm an application that the genesis names. Any other description must be signed.
+    // One node is enough to confirm an application that the genesis names.
     if ((await this.#hasBuiltInName()) && fits(await this.#askOneNode(formIn))) return;
-    const form = formIn(await fetchDescription(this.#entry));
+    // A profile that reaches only a follower or a proxy gets no signed one. A false word only lets a mistake through.
+    const form = await fetchDescription(this.#entry).then(formIn, () => this.#askOneNode(formIn));
     if (fits(form)) return;
     const difference = form
       ? `takes ${formOf(form)} for "${kind}", unlike the built-in operation`
