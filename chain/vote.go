@@ -111,6 +111,15 @@ func PartDigest(domain Domain, word []byte) Hash {
 	}{domain, word})
 }
 
+// LockDigest is what a validator signs to say that it has reached a position, with no lock there from round locked or later.
+func LockDigest(domain Domain, position Position, locked uint32) Hash {
+	return hashOf("lock", &struct {
+		Domain   Domain
+		Position Position
+		Locked   uint32
+	}{domain, position, locked})
+}
+
 // PositionDigest is what a validator signs to tell the process that drew a nonce how far it has got.
 func PositionDigest(domain Domain, nonce Hash, position Position, lostData bool) Hash {
 	return hashOf("position", &struct {

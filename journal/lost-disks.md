@@ -26,4 +26,4 @@ Spin finds no fault in 3,659,069 states when two of four lose their disks at onc
 **Later,** peers could say that they are wiped after all, and the fourth option was added to R4 as [rule R5](bug-known-27-wiped-old-set-vouches.md).
 
 **What R4 does not give.** The two have also forgotten their locks. If they and a third have committed a block that no survivor has flushed yet, they can
-help to certify another in a later round. That is by reasoning: a search with three rounds did not end in 280 s. So a validator that lost data still counts as faulty until it has recovered.
+help to certify another in a later round. That is by reasoning: a search with three rounds did not end in 280 s. So a validator that lost data still counts as faulty until it has recovered. [Rule R8](restored-locks.md) later gave the locks back.

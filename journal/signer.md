@@ -76,7 +76,7 @@ I guessed that the log would always have those headers. The simulator, whose sig
 - The signer makes a new file at each start. On a full disk it then could not vote, though its old file had room. It now falls back to that file.
 - A node whose data was rolled back found its own prepare in a certificate, and sent that again though it no longer kept the block. One seed of the first thousand showed it.
 - The first Spin case with two restored records was expected to be safe, and forked. Both had committed a block that no other validator had saved, and R4 cannot give back a lock.
-  [That limit](lost-disks.md) had only been reasoned before. It is now a case that must fork, beside one that is safe.
+  [That limit](lost-disks.md) had only been reasoned before. [Rule R8](restored-locks.md) has since closed it.
 
 ## The known bugs
 

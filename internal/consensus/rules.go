@@ -163,6 +163,8 @@ type Situation struct {
 	Clock chain.Time
 	// MaySign is the verdict of R1 and R2 on the current position.
 	MaySign bool
+	// MayLackLock means that R8 is not met, so that the validator prepares nothing.
+	MayLackLock bool
 	// AwaitsRoll means that R1 can clear no round until peers have carried more answers here.
 	AwaitsRoll bool
 	// CanBuild is false when no new block could be valid, as on a halted ledger without a packet.
@@ -229,7 +231,7 @@ func (r *Rules) Next(s Situation) Action {
 	}
 	signed, proposal := &r.current.signed, r.current.proposal
 	switch {
-	case !signed[chain.KindPrepare] && proposal != nil && r.acceptable(proposal, s.Clock): // C2
+	case !signed[chain.KindPrepare] && proposal != nil && !s.MayLackLock && r.acceptable(proposal, s.Clock): // C2
 		return r.sign(chain.KindPrepare, proposal.block)
 	case !signed[chain.KindCommit] && r.lock != nil && r.lock.Round == r.round: // C3
 		return r.sign(chain.KindCommit, r.lock.Block)

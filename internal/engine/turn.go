@@ -72,6 +72,7 @@ func (e *Engine) tend(h *height.Height, alarm *pace.Alarm) {
 	e.router.CarrySkip(h, ask)
 	e.standing.Prove(h, alarm)
 	e.deliveries.WatchTurn(h, e.standing.TakesDeliveries(h), e.window.Work(0), alarm)
+	e.standing.Ask(h, e.recovery.WantLocks(h, alarm))
 	e.standing.Ask(h, append(ask, e.standing.Poll(h, alarm)...))
 }
 

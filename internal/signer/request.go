@@ -2,6 +2,7 @@ package signer
 
 import (
 	"harbor/chain"
+	"harbor/internal/consensus"
 	"harbor/light"
 )
 
@@ -38,6 +39,9 @@ type Request struct {
 	Link *Link
 	// Describe asks each key to sign chain.DescriptionDigest.
 	Describe *Describe
+	// Lock asks each key to sign chain.LockDigest of Reply.Lock, which is the node's report unless the record is further.
+	// It is refused under R4.
+	Lock *consensus.LockReport
 }
 
 // Recall is a node's first request.
@@ -98,6 +102,8 @@ type Reply struct {
 	Memory *Memory
 	// Standing follows Position and Whereabouts.
 	Standing *Standing
+	// Lock follows Lock.
+	Lock *consensus.LockReport
 }
 
 // Standing is how far a validator has got.

@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 
 	"harbor/chain"
+	"harbor/internal/consensus"
 	"harbor/light"
 )
 
@@ -121,6 +122,8 @@ func (s *Signer) do(r *Request) (*Reply, error) {
 			return nil, errLost
 		}
 		return s.signWithEach(&Reply{Standing: standing}, chain.WhereaboutsDigest(domain, r.Whereabouts.Nonce, standing.Position, !standing.Locked)), nil
+	case r.Lock != nil:
+		return s.reportLock(*r.Lock)
 	case r.Seal != nil:
 		key, err := s.key(r.Seal.Key)
 		if err != nil {
@@ -148,6 +151,17 @@ func (s *Signer) vote(v *Vote) (*Reply, error) {
 		reply.Signatures = append(reply.Signatures, key.Sign(statement.Digest(s.config.Genesis.Domain)))
 	}
 	return reply, nil
+}
+
+// reportLock counts the node's lock too, since a commit that rests on it may still be on its way here.
+func (s *Signer) reportLock(report consensus.LockReport) (*Reply, error) {
+	stored := s.stored.Load()
+	if stored.Lost {
+		return nil, errLost
+	}
+	report.Position = stored.standing(report.Position).Position
+	report.Locked = max(report.Locked, consensus.Rank(stored.Lock, report.Height))
+	return s.signWithEach(&Reply{Lock: &report}, chain.LockDigest(s.config.Genesis.Domain, report.Position, report.Locked)), nil
 }
 
 func (s *Signer) close(proof *Proof) (*Reply, error) {

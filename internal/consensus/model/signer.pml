@@ -27,7 +27,9 @@
 #define CLOSES_LOCKED   7 /* S5: it closes below its lock */
 #define VOTES_CLOSED    8 /* S5: it votes after closing */
 #define COPY_UNNOTICED  9 /* S6: a copy passes for the newest record */
-#define OPEN_LOCKS      10 /* no mistake but a limit: restores lose locks on a block that no other validator has saved */
+#define OPEN_LOCKS      10 /* R8: a restored validator prepares without asking for locks */
+#define EARLY_LOCKS     11 /* R8: it takes a peer's word from a round in which that peer may still commit */
+#define COPIED_LOCKS    12 /* R8: it counts peers that are restored too */
 
 /* A position is one number. Height 0 stands for the past: it is final, and everyone starts in it. */
 #define AT(h, r)  ((h) * ROUNDS + (r))
@@ -63,6 +65,8 @@ byte closed;           /* who has closed the ledger below the last height, as a 
 byte copied;           /* whose record is a copy, as a mask */
 
 byte barred[SIGNERS]; /* the positions, from FIRST, that its honest node denies itself by R1, R2, R4 and R5 */
+byte unsure[SIGNERS]; /* the positions, from FIRST, that only R1 clears, until R8 is met there */
+byte heard[SIGNERS];  /* whose locks it has taken for R8 at its height, as a mask */
 byte watched;         /* one vote, picked at will, that the first or the last signer must never contradict */
 
 hidden byte p, v, early_enough, intact, cleared, heirs_agree, conflict, forked, silenced, reopened;
@@ -110,6 +114,7 @@ inline enter_next_height() {
 	here = NEXT;
 	voted[me] = (FLAW == EARLY_FORGOTTEN -> 0 : early[me] << PREPARE);
 	early[me] = 0;
+	heard[me] = 0;
 	unlock();
 	check()
 }
@@ -122,7 +127,7 @@ inline enter_next_height() {
 
 inline prepare(block) {
 	atomic {
-		MAY_VOTE(here, block) && !HAS(voted[me], PREPARE) && LOCK_ALLOWS(block) ->
+		MAY_VOTE(here, block) && !HAS(voted[me], PREPARE) && LOCK_ALLOWS(block) && !HAS(unsure[me], here - FIRST) ->
 		voted[me] = voted[me] | BIT(PREPARE);
 		sign(PREPARE, here, block)
 	}
@@ -170,9 +175,27 @@ inline ask(limit) {
 		3 * (BYZANTINE + early_enough) > 2 * (TOTAL - 1) && 3 * (BYZANTINE + intact) >= TOTAL)
 }
 
-/* A third may be restored at once only if another validator has saved what they committed. That is for one height. */
-#define MAY_HAVE_COMMITTED (lock_at[me] > 0 || here == END)
-#define IS_SAVED           (position[SIGNERS - 1] == END)
+/* R8. Each peer speaks at a moment of its own, from a round that R1 has cleared. The Byzantine ones deny any lock. */
+#define MAY_TELL(v) \
+	((v) < SIGNERS && (v) != me && !HAS(heard[me], v) && (!HAS(copied, v) || FLAW == COPIED_LOCKS) && \
+	HEIGHT(position[v]) == HEIGHT(here) && (HAS(unsure[me], position[v] - FIRST) || FLAW == EARLY_LOCKS))
+
+inline take_lock_of(peer) {
+	d_step {
+		EXISTS(here, 0) && HAS(unsure[me], here - FIRST) && MAY_TELL(peer) ->
+		heard[me] = heard[me] | BIT(peer);
+		if
+		:: lock_at[peer] > lock_at[me] -> lock_at[me] = lock_at[peer]; lock_on[me] = lock_on[peer]
+		:: else
+		fi;
+		if
+		:: 3 * (BYZANTINE + COUNT(heard[me])) >= TOTAL ->
+			heard[me] = 0;
+			unsure[me] = unsure[me] >> (NEXT - FIRST) << (NEXT - FIRST)
+		:: else
+		fi
+	}
+}
 
 active [SIGNERS] proctype signer() {
 end:
@@ -183,6 +206,10 @@ end:
 	:: prepare_early(1)
 	:: commit(0)
 	:: commit(1)
+	:: take_lock_of(0)
+	:: take_lock_of(1)
+	:: take_lock_of(2)
+	:: take_lock_of(SIGNERS - 1)
 	:: d_step { EXISTS(here, 0) && IS_OPEN && ROUND(here) < ROUNDS - 1 -> skips[here - FIRST] = skips[here - FIRST] | BIT(me);
 		skips[here - FIRST] = (SKIPPED(here) -> BIT(SIGNERS) - 1 : skips[here - FIRST]) /* who else skips no longer matters */
 	}
@@ -205,7 +232,7 @@ end:
 
 	/* S6. A blank record stands for every older one, and for one that is lost. Then come R1 and R2. */
 	:: d_step {
-		me < RESTORED && !HAS(copied, me) && (RESTORED == 1 || FLAW == OPEN_LOCKS || !MAY_HAVE_COMMITTED || IS_SAVED) ->
+		me < RESTORED && !HAS(copied, me) ->
 		copied = copied | BIT(me);
 		here = 0;
 		voted[me] = 0;
@@ -219,7 +246,8 @@ end:
 			:: cleared && heirs_agree
 			:: else ->
 				ask(p - 1);
-				barred[me] = barred[me] | ((ROUND(p) == 0 || !cleared) << (p - FIRST))
+				barred[me] = barred[me] | ((ROUND(p) == 0 || !cleared) << (p - FIRST));
+				unsure[me] = unsure[me] | ((ROUND(p) > 0 && cleared && FLAW != OPEN_LOCKS && FLAW != COPY_UNNOTICED) << (p - FIRST))
 			fi
 		}
 		skip

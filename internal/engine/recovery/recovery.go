@@ -1,10 +1,11 @@
 // Package recovery gathers the answers that a validator needs before it signs after a start, and gives its own to others.
-// The rules that weigh them are R1 to R7 of package consensus, and package seat applies those.
+// The rules that weigh them are R1 to R8 of package consensus, and package seat applies those.
 //
-//	Status        A peer's reply over a link of its own says how far it has got.
+//	Status        A peer's reply over a link of its own says how far it has got, and how high its lock is (R8).
 //	Lost          It precedes the reply of a peer that knows that it has lost its data (R4).
 //	Idle          It follows the reply where no block may ever come, if the peer has not voted (R7).
 //	Call, Answer  The same question and a signed answer, through a third node, for a validator behind a cut.
+//	Lock          It follows an Answer, and says what a Status would of the lock.
 //
 // An answer is safe to count only if it was given after this node started. A link begins after the start, and
 // a carried Answer is signed over a nonce that was drawn at the start. An answer that is lost only delays signing.
@@ -19,6 +20,7 @@ import (
 	"harbor/internal/engine/part"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/seat"
+	"harbor/internal/p2p/wire"
 )
 
 // A Recovery is one node's way back to signing.
@@ -32,6 +34,7 @@ type Recovery struct {
 	// toldLoss means that some peers take this node to have lost its data.
 	toldLoss bool
 	rollCall rollCall
+	asked    lockQuestion
 }
 
 // Start takes the time of the node's start.
@@ -39,8 +42,9 @@ func (r *Recovery) Start(at chain.Time) { r.startTime = at }
 
 // OnReply takes the position in a peer's reply. A greeting from the same height may be lower. It is
 // dropped once the peer has told of a loss, or it would later pass for an intact answer.
-func (r *Recovery) OnReply(p *peerset.Peer, position chain.Position) {
+func (r *Recovery) OnReply(p *peerset.Peer, status *wire.Status) {
 	p.Intact, p.SaidLost = !p.SaidLost, false
+	position := status.Position
 	if p.Greeting.Height == position.Height {
 		position = p.Greeting
 	}
@@ -49,6 +53,9 @@ func (r *Recovery) OnReply(p *peerset.Peer, position chain.Position) {
 			r.rollCall.greetedAt = r.Uptime()
 		}
 		r.Seat.Restart.OnAnswer(key, consensus.Answer{Position: position, Lost: !p.Intact})
+		if p.Intact {
+			r.Seat.Restart.OnLock(key, consensus.LockReport{Position: status.Position, Locked: status.Locked})
+		}
 	}
 	if !p.Intact {
 		p.Greeting = chain.Position{}

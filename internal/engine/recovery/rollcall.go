@@ -29,9 +29,9 @@ type rollCall struct {
 type carriedCall struct {
 	caller *peerset.Peer
 	nonce  chain.Hash
-	// asked are those who have not answered yet.
-	asked []chain.PublicKey
-	at    time.Duration
+	// owesAnswer and owesLock are those who were asked, and have not sent that yet.
+	owesAnswer, owesLock []chain.PublicKey
+	at                   time.Duration
 }
 
 const (
@@ -61,10 +61,11 @@ func (r *Recovery) isStillLinking(h *height.Height, now time.Duration) bool {
 	return missing > wire.MaxOnward && now < r.rollCall.greetedAt+max(callEvery, r.Pace.Patience())
 }
 
-// CallRoll asks a few peers for the answers that are missing, while this validator may not sign.
+// CallRoll asks a few peers for the answers that are missing, while this validator may not sign or prepare.
 func (r *Recovery) CallRoll(h *height.Height, alarm *pace.Alarm) {
 	c, members := &r.rollCall, h.Set.Members()
-	if !r.Seat.TakesPart(h) || r.Seat.MaySign(h) || !alarm.Reached(c.calledAt+callEvery) {
+	locks := r.Seat.AwaitedLocks(h)
+	if !r.Seat.TakesPart(h) || r.Seat.MaySign(h) && len(locks) == 0 || !alarm.Reached(c.calledAt+callEvery) {
 		return
 	}
 	c.calledAt = alarm.Now
@@ -76,7 +77,7 @@ func (r *Recovery) CallRoll(h *height.Height, alarm *pace.Alarm) {
 		call := &wire.Call{Nonce: r.Nonce}
 		for left := len(members); left > 0 && len(call.Onward) < wire.MaxOnward; left-- {
 			c.next = (c.next + 1) % len(members)
-			if key := members[c.next].Key; !r.hasVouched(key) {
+			if key := members[c.next].Key; !r.hasVouched(key) || c.next != h.Self && slices.Contains(locks, c.next) {
 				call.Onward = append(call.Onward, key)
 			}
 		}
@@ -100,6 +101,7 @@ func (r *Recovery) OnCall(h *height.Height, p *peerset.Peer, call *wire.Call) {
 				r.Out.Send(outbox.Control, peerset.To(p), &wire.Message{Answer: answer})
 			}
 		})
+		r.tellLock(h, p, call.Nonce)
 	}
 }
 
@@ -114,22 +116,14 @@ func (r *Recovery) carryCall(caller *peerset.Peer, call *wire.Call) {
 	if own >= callsOfAPeer || len(c.carried) >= mostCarriedCalls {
 		return
 	}
-	c.carried = append(c.carried, carriedCall{caller, call.Nonce, call.Onward, now})
+	c.carried = append(c.carried, carriedCall{caller, call.Nonce, slices.Clone(call.Onward), slices.Clone(call.Onward), now})
 	r.Out.Send(outbox.Control, r.Peers.Holders(call.Onward, caller), &wire.Message{Call: &wire.Call{Nonce: call.Nonce}})
 }
 
 // OnAnswer takes an answer for this node, or passes on one that it has asked for. A carrier does not check the
 // signature, so a bad one is not held against it. It reports whether the answer counts here.
 func (r *Recovery) OnAnswer(h *height.Height, p *peerset.Peer, answer *wire.Answer) (counts bool) {
-	if slices.Contains(p.Keys, answer.Key) {
-		for i := range r.rollCall.carried {
-			call := &r.rollCall.carried[i]
-			if place := slices.Index(call.asked, answer.Key); place >= 0 && call.nonce == answer.Nonce {
-				call.asked = slices.Delete(call.asked, place, place+1)
-				r.Out.Send(outbox.Control, peerset.To(call.caller), &wire.Message{Answer: answer})
-			}
-		}
-	}
+	r.bringBack(p, answer.Nonce, answer.Key, &wire.Message{Answer: answer})
 	_, isMember := h.Set.ByKey(answer.Key)
 	if answer.Nonce != r.Nonce || p.Seat < 0 || !isMember || r.hasVouched(answer.Key) || !r.Affords(p, peerset.CostOfAnswer/2) {
 		return false
@@ -140,4 +134,19 @@ func (r *Recovery) OnAnswer(h *height.Height, p *peerset.Peer, answer *wire.Answ
 	}
 	r.Seat.Restart.OnAnswer(answer.Key, consensus.Answer{Position: answer.Position, Lost: answer.Lost})
 	return true
+}
+
+// bringBack passes an Answer or a Lock from the holder of its key to whoever has called for it, once.
+func (r *Recovery) bringBack(from *peerset.Peer, nonce chain.Hash, key chain.PublicKey, m *wire.Message) {
+	for i := range r.rollCall.carried {
+		call := &r.rollCall.carried[i]
+		owing := &call.owesAnswer
+		if m.Lock != nil {
+			owing = &call.owesLock
+		}
+		if place := slices.Index(*owing, key); place >= 0 && call.nonce == nonce && slices.Contains(from.Keys, key) {
+			*owing = slices.Delete(*owing, place, place+1)
+			r.Out.Send(outbox.Control, peerset.To(call.caller), m)
+		}
+	}
 }

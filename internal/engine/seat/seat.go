@@ -98,6 +98,20 @@ func (s *Seat) MaySign(h *height.Height) bool {
 	return s.Restart.MaySign(h.Round.Position, h.Set, h.Parent.Signers)
 }
 
+// AwaitedLocks returns the seats whose reports could meet R8, while that keeps this validator from preparing.
+func (s *Seat) AwaitedLocks(h *height.Height) []int {
+	if !s.Restart.HasLostData() || !s.TakesPart(h) {
+		return nil
+	}
+	return s.Restart.AwaitedLocks(h.Round.Position, consensus.Rank(h.Lock(), h.Number), h.Set, h.Parent.Signers)
+}
+
+// LockRank is that of the validator's lock at Position. While the log is replayed, only the signer knows it.
+func (s *Seat) LockRank(h *height.Height) uint32 {
+	at := s.Position(h).Height
+	return max(consensus.Rank(h.Lock(), at), consensus.Rank(s.Signed().Lock, at))
+}
+
 // IsSigning is what the operator is told. A validator takes no part while it saves a block, since its disk and
 // quicker peers are then a height ahead of it. That is no break in signing if it has voted for that block.
 func (s *Seat) IsSigning(h *height.Height) bool {

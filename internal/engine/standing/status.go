@@ -42,14 +42,8 @@ func (w *Watcher) sendStatus(h *height.Height, to peerset.Audience, ask bool) {
 		return
 	}
 	status := &wire.Status{
-		Position: w.Seat.Position(h), Ask: ask, Current: w.CaughtUp(), Rules: chain.NewestRules,
+		Position: w.Seat.Position(h), Locked: w.Seat.LockRank(h), Ask: ask, Current: w.CaughtUp(), Rules: chain.NewestRules,
 		First: w.Blocks.First(), Final: w.Blocks.Last(), Snapshots: w.Snapshots.Heights(),
-	}
-	// While the log is replayed, only the signer knows the lock at that position.
-	for _, lock := range []*chain.Certificate{h.Lock(), w.Seat.Signed().Lock} {
-		if lock != nil && lock.Height == status.Position.Height {
-			status.Locked = max(status.Locked, lock.Round+1)
-		}
 	}
 	w.Out.Send(outbox.Control, to, &wire.Message{Status: status})
 }
@@ -65,7 +59,7 @@ func (w *Watcher) OnStatus(h *height.Height, p *peerset.Peer, status *wire.Statu
 	p.Claimed, p.Rules, p.Current = max(p.Claimed, status.Position.Height), status.Rules, status.Current
 	// No Lost precedes a question, so it vouches for nothing.
 	if !status.Ask {
-		w.Recovery.OnReply(p, status.Position)
+		w.Recovery.OnReply(p, status)
 	}
 	p.Trails = Trails(status.Position.Height, h.Number)
 	w.Sync.OnStatus(p.ID, status, w.Sync.PowerOf(h.Parent, p.Keys))

@@ -8,14 +8,14 @@ import (
 	"harbor/internal/engine/roundblock"
 )
 
-// situation gathers what the rules need to know of the world. Only MaySign and Clock bear on safety: the rest times skips.
+// situation gathers what the rules need to know of the world. Only MaySign, MayLackLock and Clock bear on safety: the rest times skips.
 func (v *Voter) situation(h *height.Height, now time.Duration) consensus.Situation {
 	presence, quietSince := v.leaderPresence(h, now)
 	block, maySign := h.Round.Block, v.Seat.MaySign(h)
 	return consensus.Situation{
 		Now: now, Clock: v.Now(), MaySign: maySign, AwaitsRoll: !maySign && v.awaitsRoll(h), CanBuild: v.Builder.CanBuild(h),
 		OthersSkip: v.othersSkip(h, now), HalfSkips: h.Tally.Power(h.Skip()) > h.Set.Power()/2,
-		Leader: presence, QuietSince: quietSince, RoundTrip: v.Rider.TripTo(h.Leader()), HeardAt: block.Stream().HeardAt,
+		MayLackLock: len(v.Seat.AwaitedLocks(h)) > 0, Leader: presence, QuietSince: quietSince, RoundTrip: v.Rider.TripTo(h.Leader()), HeardAt: block.Stream().HeardAt,
 		WorkedAt: block.WorkedAt(now), Building: v.Builder.Builds(h), Built: block.Built(),
 	}
 }

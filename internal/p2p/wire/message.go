@@ -56,6 +56,8 @@ type Message struct {
 	Whereabouts     *Whereabouts     `codec:"added"`
 	WantStanding    *WantStanding    `codec:"added"`
 	Standing        *Standing        `codec:"added"`
+
+	Lock *Lock `codec:"added"`
 }
 
 // Spare asks for no parts of new blocks for two seconds. The sender is so far behind that it fetches those blocks.
@@ -90,6 +92,17 @@ type Answer struct {
 	Position chain.Position
 	// Lost is what a Lost says before a Status.
 	Lost      bool
+	Key       chain.PublicKey
+	Signature chain.Signature
+}
+
+// A Lock is a Status's Position and Locked, signed so that a carrier can bring them to a validator under rule R8.
+// It follows an Answer, unless the sender is in round 0 or under R4.
+type Lock struct {
+	// Nonce only names the Call. The rest stays true, and so need not be fresh.
+	Nonce     chain.Hash
+	Position  chain.Position
+	Locked    uint32
 	Key       chain.PublicKey
 	Signature chain.Signature
 }

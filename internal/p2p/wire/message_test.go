@@ -71,6 +71,7 @@ func samples() []*Message {
 			Nonce: chain.Hash{80}, Height: 81, Trail: chain.Trail{{Before: chain.Bytes{82}, After: chain.Bytes{83}}},
 			Whereabouts: []chain.Whereabouts{whereabouts}, OlderPeers: true,
 		}},
+		{Lock: &Lock{Nonce: chain.Hash{84}, Position: position, Locked: 85, Key: chain.PublicKey{86}, Signature: chain.Signature{87}}},
 	}
 }
 
