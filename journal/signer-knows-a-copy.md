@@ -19,7 +19,21 @@ A power cut can keep a write's time and lose its bytes. The file then holds an o
 So a record allows the signer's own writes for 5 s, and a later write goes to a new file. With blocks a second apart that never happens. A ledger with 10 s between blocks makes a file for each.
 
 Within the window, `cp -a` and `rsync -a` still show, since they set the time of modification back, and a write sets both times alike.
-What is left is a plain `cp` in place, after a kill, within 5 s of the backup's last vote.
+That left a plain `cp` in place, after a kill, within 5 s of the backup's last vote.
+
+## The label
+
+Within the window, the file after such a `cp` is the same as after a power cut, in bytes, identity and times. So the difference must be kept outside the file.
+After each flush, and before it signs, the signer puts the write's number in an extended attribute of the folder. That is not flushed. A power cut can leave it behind the record, but never ahead, and a plain `cp` does not touch it.
+
+| Other place for the number, by reasoning | Why not |
+| --- | --- |
+| A second file | `cp` restores it too |
+| The name of an empty file | A backup of a running home fails on the name that has gone |
+| An attribute of the record's file | Setting it parts the file's two times, which is how `cp -a` shows |
+| None, but a narrower window while the boot id is the same | A shorter window is still one |
+
+`cp -a` restores the label too, and shows by its times as before. On a file system without extended attributes the window stays open. The label also shows a disk that has lost both copies of the newest record, or has lied about a flush. It cost about 0.03 ms a block in one profile.
 
 ## Which way it errs
 

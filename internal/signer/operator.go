@@ -12,11 +12,13 @@ import (
 
 // Inspect reads the record in a folder, which a signer may have open. Without one it fails with fs.ErrNotExist.
 func Inspect(folder string) (Status, error) {
+	// A label that was read after the record could be of a later write.
+	label := disk.PeekLabel(folder)
 	file, err := disk.Peek(filepath.Join(folder, recordName))
 	if err != nil {
 		return Status{}, err
 	}
-	found, _, err := readRecord(file)
+	found, _, err := readRecord(file, label)
 	if err = errors.Join(err, file.Close()); err != nil {
 		return Status{}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/codec"
 	"harbor/internal/storage/disk"
 )
 
@@ -40,6 +41,21 @@ func (r *record) isCopy(stamp disk.Stamp) bool {
 		// A write sets both times, where cp -a sets one back. Only the rename after record 0 also parts them.
 		return r.Number > 0 && changed > o.Written && stamp.Changed.Sub(stamp.Modified) > time.Millisecond
 	}
+}
+
+// flushed names the newest write in place, in the folder's label. That is set after the flush and before anything is
+// signed. So no power cut leaves a record behind the label, while a plain cp of an older one does, even within writeWindow.
+type flushed struct {
+	File    disk.Identity
+	Number  uint64
+	Written chain.Time
+}
+
+func (r *record) isBehind(label []byte) bool {
+	newest, err := codec.Decode[flushed](label)
+	// Without a time of creation, an earlier file may have had the same identity.
+	isOfItsFile := err == nil && newest.File == r.Origin.File && (newest.File.Born != 0 || newest.Written >= r.Origin.Written)
+	return isOfItsFile && newest.Number > r.Number
 }
 
 // A lateWrite is one that the file system has stamped so late that it would be taken for a restore.

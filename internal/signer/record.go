@@ -69,7 +69,7 @@ func openRecord(folder disk.FS, now func() time.Time, isNew bool) (*recordFile, 
 	}
 	file, err := folder.Open(recordName)
 	if err == nil {
-		found, f.last, err = readRecord(file)
+		found, f.last, err = readRecord(file, disk.LabelOf(folder))
 		f.domain, f.blankFor = f.last.Domain, f.last.BlankFor
 		err = errors.Join(err, file.Close())
 	}
@@ -79,7 +79,7 @@ func openRecord(folder disk.FS, now func() time.Time, isNew bool) (*recordFile, 
 	return f, found, nil
 }
 
-func readRecord(file disk.File) (found *state, _ record, _ error) {
+func readRecord(file disk.File, label []byte) (found *state, _ record, _ error) {
 	var newest *record
 	for _, at := range recordPlaces {
 		copies, err := at.read(file)
@@ -104,7 +104,7 @@ func readRecord(file disk.File) (found *state, _ record, _ error) {
 	if err != nil {
 		return nil, record{}, err
 	}
-	if found.Status = newest.Status; !found.Lost && newest.isCopy(stamp) { // S6
+	if found.Status = newest.Status; !found.Lost && (newest.isCopy(stamp) || newest.isBehind(label)) { // S6
 		found.Lost, found.Copied = true, true
 	}
 	found.trust = readTrust(file)
@@ -179,6 +179,7 @@ func (f *recordFile) overwrite(s *state) error {
 	if err := f.flushLast(); err != nil {
 		return err
 	}
+	disk.SetLabel(f.fs, codec.Encode(&flushed{f.last.Origin.File, f.last.Number, f.last.Origin.Written}))
 	return f.checkOrigin()
 }
 

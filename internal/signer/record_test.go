@@ -95,17 +95,24 @@ func TestTheLargestRecordFits(t *testing.T) {
 	require.NoError(t, (&recordFile{fs: memdisk.New(), now: time.Now}).store(largest))
 }
 
-// A plain cp keeps no times, so only their lateness shows it.
+// A plain cp keeps no times. Where folders take no label, only their lateness shows it.
 func TestARecordThatWasCopiedOverItsOwnFileKnowsIt(t *testing.T) {
-	b, folder := newBench(t)
-	b.commit(1)
-	backup := folder.Clone()
-	for height := range uint64(6) {
-		b.now = b.now.Add(time.Second)
-		b.commit(height + 2)
+	for _, takesLabels := range []bool{false, true} {
+		b, folder := newBench(t)
+		seconds := uint64(1)
+		if !takesLabels {
+			b.config.Disk, seconds = struct{ disk.FS }{folder}, 6
+			b.restart()
+		}
+		b.commit(1)
+		backup := folder.Clone()
+		for height := range seconds {
+			b.now = b.now.Add(time.Second)
+			b.commit(height + 2)
+		}
+		folder.Overwrite(backup, false)
+		require.True(t, b.restart().Copied)
 	}
-	folder.Overwrite(backup, false)
-	require.True(t, b.restart().Copied)
 }
 
 func TestCopiesOnARealDisk(t *testing.T) {
@@ -120,6 +127,9 @@ func TestCopiesOnARealDisk(t *testing.T) {
 		{"cp -a backup/. home", true, true, true},
 		{"cp backup/record home/record", true, false, true},
 		{"cp backup/record home/record", false, true, true},
+		{"cp backup/record home/record", false, false, true},
+		{"cp -r backup/. home", false, false, true},
+		{"dd if=backup/record of=home/record conv=notrunc", false, false, true},
 		{"true", false, false, false},
 		{"chmod 640 home/record && mv home moved && mv moved home", true, true, false},
 	} {

@@ -35,6 +35,7 @@ type Disk struct {
 	// flushFailure decides what the next flush loses, if that is to fail.
 	flushFailure *rand.Rand
 	now          func() time.Time
+	label        []byte
 }
 
 // New returns an empty disk without a limit on its size.
@@ -98,6 +99,7 @@ func (d *Disk) Clone() *Disk {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	clone := New()
+	clone.label = d.label
 	for name, c := range d.files {
 		clone.files[name] = &content{data: c.data.clone(), stamp: c.stamp}
 	}

@@ -29,6 +29,9 @@ func (d *Disk) Overwrite(backup *Disk, keepsTimes bool) {
 	defer backup.mutex.Unlock()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if keepsTimes {
+		d.label = backup.label
+	}
 	for name, old := range backup.files {
 		restored := d.newContent(old.data.clone())
 		if replaced := d.files[name]; replaced != nil {
@@ -39,6 +42,20 @@ func (d *Disk) Overwrite(backup *Disk, keepsTimes bool) {
 		}
 		d.files[name] = restored
 	}
+}
+
+// Label returns what SetLabel was last given. A crash keeps it.
+func (d *Disk) Label() []byte {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.label
+}
+
+// SetLabel replaces the folder's label.
+func (d *Disk) SetLabel(label []byte) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.label = label
 }
 
 func (f *file) Stamp() (stamp disk.Stamp, err error) {
