@@ -172,8 +172,7 @@ func (p *program) fetchLedger(ctx context.Context, site supervisor.Site, ledger 
 		switch answer, err := client.Query(ctx, c.Provider(), provider.GenesisQuery, request); {
 		case err == nil:
 			genesis = answer.Value
-			own, _ := supervisor.LoadConfig(p.Home) // nodeConfig reports any damage.
-			if err := supervisor.KeepLaunched(p.Home, own, genesis); err != nil {
+			if err := p.Home.SaveGenesis(genesis); err != nil {
 				return nil, err
 			}
 		case errors.Is(err, app.ErrNotFound):

@@ -11,7 +11,6 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
-	"harbor/internal/host/home"
 	"harbor/internal/host/signed"
 	"harbor/internal/host/supervisor"
 )
@@ -36,17 +35,17 @@ or its newest blocks are gone everywhere. The validator then signs there as if i
 				return err
 			}
 			ledgers, err := h.copiedLedgers()
-			change, outcome := signed.ConfirmMove, "This home's records now count as the newest for %s."
+			change, outcome := signed.Ledger.ConfirmMove, "This home's records now count as the newest for %s."
 			if len(forget) > 0 {
 				ledgers, err = h.namedLedgers(forget)
-				change, outcome = signed.Forget, "This validator has forgotten what it signed on %s."
+				change, outcome = signed.Ledger.Forget, "This validator has forgotten what it signed on %s."
 			}
 			if err != nil {
 				return err
 			}
 			names := []string{}
 			for _, genesis := range ledgers {
-				if err := h.changeRecord(command.Context(), genesis.Ledger, change); err != nil {
+				if err := h.changeRecord(command.Context(), h.Signed(h.Home, genesis), change); err != nil {
 					return err
 				}
 				names = append(names, genesis.Name)
@@ -64,7 +63,7 @@ or its newest blocks are gone everywhere. The validator then signs there as if i
 
 func (h *host) copiedLedgers() ([]*chain.Genesis, error) {
 	known, err := h.Ledgers()
-	return slices.DeleteFunc(known, func(genesis *chain.Genesis) bool { return !signed.Inspect(h.Home, genesis.Ledger).Copied }), err
+	return slices.DeleteFunc(known, func(genesis *chain.Genesis) bool { return !h.Signed(h.Home, genesis).IsCopy() }), err
 }
 
 // namedLedgers takes a name for the newest ledger that has had it.
@@ -86,17 +85,18 @@ func (h *host) namedLedgers(names []string) (chosen []*chain.Genesis, _ error) {
 }
 
 // changeRecord holds a node that is running meanwhile, since its signer has the record to itself.
-func (h *host) changeRecord(ctx context.Context, id chain.LedgerID, change func(home.Home, chain.LedgerID) error) error {
+func (h *host) changeRecord(ctx context.Context, record signed.Ledger, change func(signed.Ledger) error) error {
+	id := record.Genesis.Ledger
 	nodes, err := h.control().Nodes(ctx)
 	if err != nil && !errors.Is(err, supervisor.ErrNotRunning) {
 		return err
 	}
 	if !slices.ContainsFunc(nodes, func(node supervisor.Node) bool { return node.LedgerID == id && !node.Held }) {
-		return change(h.Home, id)
+		return change(record)
 	}
 	ledger := fmt.Sprint(uint64(id))
 	if err = h.control().Hold(ctx, ledger); err == nil {
-		err = change(h.Home, id)
+		err = change(record)
 	}
 	return errors.Join(err, h.control().Release(context.WithoutCancel(ctx), ledger))
 }

@@ -46,9 +46,12 @@ Proofs of a key, for registering and rotating, stay in the command that makes th
 ## No record means a lost record
 
 The first plan copied the markers' rule: a home with no record and no data is new. But the most common backup is taken just after `validator init`, and would pass for new at every restore. So the rule was turned round.
-A record is begun at only two moments: when the first key is made, and when the home first hears of a launch while its record of the provider has been whole since before it. Any other missing record is lost.
+A record is begun at only two moments: when the first key is made, and when the home first runs a consumer while its record of the provider has been whole since before the launch. Any other missing record is lost.
 
-That one rule replaces three special cases: homes from before the markers, ledgers newer than a backup, and empty nodes of retired ledgers. Its price is that a founder who copies a fresh home to a server must run
+At first "never ran here" meant that the home lacked the consumer's genesis. That failed in a test: a supervisor of 0.3.0 saved the genesis and started a node of the new program, so all four validators counted as lost, and the
+ledger never made a block. An empty file beside the provider's record now says which consumers have been begun.
+
+The rule's price is that a founder who copies a fresh home to a server must run
 `validator moved`, since at the founding nobody can vouch for it. A devnet whose validators are all copies does that by itself.
 
 The records are in `signed/` and not beside the keys, because `signing/` may be a read-only volume.
@@ -61,8 +64,8 @@ The records are in `signed/` and not beside the keys, because `signing/` may be 
 | The old files are a restored backup | Their change time is later than their modification time, so the record counts as a copy. A plain `cp -r` is not noticed |
 | The operator goes back to 0.3.0 | It finds its marker without `whole`, takes its data for lost, and waits under R4 |
 | The operator upgrades again | Only 0.3.0 makes a file called `votes`, so that is merged too. A record never moves back |
-| The data is wiped while a rollback is possible | 0.3.0 may have signed from that folder, so the record counts as lost |
-| The ledger reaches rules 5 | The marker is deleted, and nothing in the node's folder can move the signer any more |
+| The data is wiped while a rollback is possible | 0.3.0 may have signed from that folder, so the record counts as a copy |
+| The ledger reaches rules 5 | The marker is deleted, and nothing in the node's folder can move the signer any more. At first this waited for a restart, so a wipe before that still cast doubt on a sound record |
 
 Deleting the markers at the import looked cleanest, and was wrong: 0.3.0 would have taken itself for new, and signed without its lock. Making the folder unreadable to 0.3.0 fails in the same way, once the operator wipes it.
 So one marker stays on ledgers below rules 5, and only `internal/host/signed/older.go` knows of it.
@@ -86,9 +89,9 @@ A wrong guess: a wiped node with an intact signer seemed to need no message of i
 
 | | Went | Came |
 | --- | --- | --- |
-| Marker files | `whole`, `recovered-at-N` and, from rules 5, `ledger-ID.ran` | None |
-| Lines, without tests | About 160 for the markers | About 250 for the connection, 300 for hosting, 180 for older homes and 100 for the command |
-| Timers and thresholds | None | 15 s before a node names the lack of signed blocks, and 1 s between an old journal's two times |
+| Marker files | `whole`, `recovered-at-N` and, from rules 5, `ledger-ID.ran` | `begun-ID` for each consumer, and `rules-5` beside the record of an upgraded ledger |
+| Lines, without tests | About 160 for the markers | About 250 for the connection, 400 for hosting, 200 for older homes and 100 for the command |
+| Timers and thresholds | None | 10 s before a node says that its signer is silent, 15 s before a node names the lack of signed blocks, and 1 s between an old journal's two times |
 | Peer messages | None | None |
 
 ## Not built: a short-lived key for parts

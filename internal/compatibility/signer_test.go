@@ -52,11 +52,15 @@ func (n keptNode) write(path string, content []byte) {
 
 func (n keptNode) dateVotes(at time.Time) { require.NoError(n.t, os.Chtimes(n.path("votes"), at, at)) }
 
+func (n keptNode) ledger() signed.Ledger {
+	return signed.Ledger{Home: n.home, Genesis: n.genesis, Data: n.data, ProviderData: n.home.Path("data", "0-provider")}
+}
+
 // start returns what the ledger's signer remembers as its node starts.
 func (n keptNode) start() signer.Status {
 	keys, err := supervisor.SigningKeys(n.home)
 	require.NoError(n.t, err)
-	opened, err := signed.Open(n.home, n.data, signer.Config{Genesis: n.genesis, Keys: keys})
+	opened, err := n.ledger().Open(signer.Config{Keys: keys})
 	require.NoError(n.t, err)
 	require.NoError(n.t, opened.Close())
 	return signed.Inspect(n.home, n.genesis.Ledger)
@@ -120,6 +124,39 @@ func TestARestoredBackupOfAnOlderReleaseIsTakenForACopy(t *testing.T) {
 	})
 }
 
+func TestAMoveIsConfirmedBeforeTheFirstStartOnThisRelease(t *testing.T) {
+	eachKeptNode(t, func(t *testing.T, n keptNode) {
+		n.dateVotes(time.Now().Add(-time.Minute))
+		require.True(t, n.ledger().IsCopy())
+		require.NoError(t, n.ledger().ConfirmMove())
+		require.False(t, n.start().Lost)
+	})
+}
+
+func TestAConsumerThatAnOlderSupervisorSavedAndNeverRanIsNewOnce(t *testing.T) {
+	eachKeptNode(t, func(t *testing.T, n keptNode) {
+		if n.genesis.Ledger != chain.ProviderID {
+			return
+		}
+		launch := func(id chain.LedgerID) keptNode {
+			genesis := *n.genesis
+			genesis.Ledger, genesis.ProviderHeight = id, 1000
+			require.NoError(t, n.home.SaveGenesis(&genesis))
+			return keptNode{t: t, home: n.home, genesis: &genesis, data: n.home.Path("data", fmt.Sprint(id))}
+		}
+		before, after := launch(8), launch(9)
+		// Without markers, nothing tells it from one whose folder was lost.
+		isUnmarked := rulesOf(t) < chain.StrictRules
+		require.Equal(t, isUnmarked, before.start().Lost, "while the provider's node is still the older release's")
+		n.start()
+		require.Equal(t, isUnmarked, after.start().Lost)
+		for _, folder := range []string{after.data, signed.Folder(n.home, 9), n.home.Path("signing", "ledger-9.ran")} {
+			require.NoError(t, os.RemoveAll(folder))
+		}
+		require.True(t, after.start().Lost)
+	})
+}
+
 func TestAFolderThatWasLostBeforeTheUpgradeIsNoticed(t *testing.T) {
 	eachKeptNode(t, func(t *testing.T, n keptNode) {
 		require.NoError(t, os.RemoveAll(n.data))
@@ -149,8 +186,11 @@ func TestOnceNoRollbackIsPossibleTheMarkerGoesAndTheFolderCannotMoveTheSigner(t 
 		n.write(n.path(fmt.Sprint("rules-", chain.ProvenRules)), nil)
 		before := n.start()
 		require.NoFileExists(t, n.marker)
+		// On a read-only volume it would have stayed.
+		n.write(n.marker, nil)
 		require.NoError(t, os.RemoveAll(n.data))
 		require.Equal(t, before, n.start())
+		require.NoError(t, os.Mkdir(n.data, 0o700))
 		n.write(n.path("votes"), votes)
 		require.Equal(t, chain.Position{Height: 2}, n.start().Position)
 	})

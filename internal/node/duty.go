@@ -22,6 +22,9 @@ import (
 func (s service) judge(status *server.Status) {
 	// The clock comes last, since the other problems end signing whatever it says.
 	defer func() {
+		if silence := s.silenceOfSigner(); silence != "" {
+			status.Problem, status.Signing = silence, false
+		}
 		clock := s.judgeClock()
 		status.Problem, status.Signing = cmp.Or(status.Problem, s.lackOfSignedBlocks(status), clock.Problem(), status.TooLate), status.Signing && !clock.BreaksVoting()
 	}()

@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"harbor/chain"
@@ -17,6 +18,31 @@ type Signer interface {
 	io.Closer
 }
 
+// A timedSigner keeps, for each request that is still unanswered, the time at which it was made.
+type timedSigner struct {
+	Signer
+	calls sync.Map
+}
+
+func (s *timedSigner) Do(request *signer.Request) (*signer.Reply, error) {
+	s.calls.Store(request, time.Now())
+	defer s.calls.Delete(request)
+	return s.Signer.Do(request)
+}
+
+// silenceOfSigner names the problem of a node whose signer has left a request unanswered for long.
+func (n *Node) silenceOfSigner() string {
+	const longerThanAnyFlush = 10 * time.Second
+	if timed, isValidator := n.signer.(*timedSigner); isValidator {
+		for _, since := range timed.calls.Range {
+			if time.Since(since.(time.Time)) > longerThanAnyFlush {
+				return "THE SIGNER DOES NOT ANSWER, so this node cannot vote; check that the supervisor is not frozen, and that the home's disk works"
+			}
+		}
+	}
+	return ""
+}
+
 func (n *Node) openSigner() error {
 	if n.config.OpenSigner == nil {
 		return nil
@@ -25,7 +51,7 @@ func (n *Node) openSigner() error {
 	if err != nil {
 		return err
 	}
-	n.signer = opened
+	n.signer = &timedSigner{Signer: opened}
 	reply, err := signer.Ask(opened, &signer.Request{Recall: &signer.Recall{}})
 	if err != nil {
 		return err

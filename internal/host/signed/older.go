@@ -34,43 +34,43 @@ func markerPath(h home.Home, id chain.LedgerID) string {
 // An olderRelease is one before 0.4.0, which may have run a ledger's node last, and may do so again until the
 // ledger is on chain.ProvenRules.
 type olderRelease struct {
-	home    home.Home
-	genesis *chain.Genesis
-	data    string
-	record  disk.FS
+	Ledger
+	record disk.FS
 }
 
 // handOver brings all that such a release has signed into the record. It then leaves the marker without its partner. So after
 // a rollback that release knows that it lacks what is signed from now on, and waits under rule R4.
 func (o olderRelease) handOver() (err error) {
-	if o.genesis.Rules >= chain.ProvenRules {
+	if o.NoteRules(); o.isPastRollback() {
 		return nil
 	}
-	marker := markerPath(o.home, o.genesis.Ledger)
-	if exists(marker) && !disk.WasOpened(o.data) && !o.has(voted.OldFileName) {
-		// Whatever it has signed since a rollback has gone with the folder.
-		if err := signer.Import(o.record, &signer.Memory{Lost: true}); err != nil {
+	marker := markerPath(o.Home, o.Genesis.Ledger)
+	if exists(marker) && !disk.WasOpened(o.Data) && !o.has(voted.OldFileName) && !Inspect(o.Home, o.Genesis.Ledger).Lost {
+		// Whatever it has signed since a rollback has gone with the folder, so the record may not be the newest.
+		if err := signer.TakeForCopy(o.record); err != nil {
 			return err
 		}
 	}
-	data, err := disk.OpenDir(o.data)
+	data, err := disk.OpenDir(o.Data)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, data.Close()) }()
-	if node.RulesReached(o.data) >= chain.ProvenRules {
-		removeMarker(o.home, o.genesis.Ledger)
-		return nil
-	}
-	isFirst := Inspect(o.home, o.genesis.Ledger).Position.Height <= 1
+	isFirst := Inspect(o.Home, o.Genesis.Ledger).Position.Height <= 1
 	if !o.has(voted.OldFileName) {
 		if isFirst {
 			writeMarker(marker)
 		}
 		return removeIfPresent(data, wholeFile)
 	}
+	if o.Genesis.Ledger == chain.ProviderID && !o.has(wholeFile) {
+		// A release without markers has left no sign of which consumers it ran.
+		if err := noteAllBegun(o.Home); err != nil {
+			return err
+		}
+	}
 	if err := o.importVotes(data, isFirst); err != nil {
-		return fmt.Errorf("taking over the votes in %s: %w", o.data, err)
+		return fmt.Errorf("taking over the votes in %s: %w", o.Data, err)
 	}
 	if isFirst {
 		writeMarker(marker)
@@ -84,9 +84,7 @@ func (o olderRelease) handOver() (err error) {
 
 func (o olderRelease) importVotes(data disk.FS, isFirst bool) error {
 	// This comes first, since reading the journal writes it again.
-	if isCopy, err := isCopied(data); err != nil {
-		return err
-	} else if isCopy {
+	if hasCopiedVotes(o.Data) {
 		if err := signer.TakeForCopy(o.record); err != nil {
 			return err
 		}
@@ -98,7 +96,7 @@ func (o olderRelease) importVotes(data disk.FS, isFirst bool) error {
 	if past.Closed, err = o.closedAt(data); err != nil {
 		return err
 	}
-	kept, isMarked := Inspect(o.home, o.genesis.Ledger), exists(markerPath(o.home, o.genesis.Ledger))
+	kept, isMarked := Inspect(o.Home, o.Genesis.Ledger), exists(markerPath(o.Home, o.Genesis.Ledger))
 	switch isRepeat := kept.Lost == kept.Copied && len(past.Statements) > 0 && kept.Position == past.Position; {
 	case isRepeat:
 	case isMarked:
@@ -113,14 +111,42 @@ func (o olderRelease) importVotes(data disk.FS, isFirst bool) error {
 	return signer.Import(o.record, past)
 }
 
-// isCopied reports whether the old journal has changed well after it was written. A tool for backups sets the one time back, and cannot set the other.
-func isCopied(data disk.FS) (bool, error) {
-	file, err := data.Open(voted.OldFileName)
+// hasCopiedVotes reports whether the old journal has changed well after it was written. A tool for backups sets the one time back, and cannot set the other.
+func hasCopiedVotes(data string) bool {
+	file, err := disk.Peek(filepath.Join(data, voted.OldFileName))
 	if err != nil {
-		return false, err
+		return false
 	}
 	stamp, err := disk.StampOf(file)
-	return stamp.Changed.Sub(stamp.Modified) > time.Second, errors.Join(err, file.Close())
+	return errors.Join(err, file.Close()) != nil || stamp.Changed.Sub(stamp.Modified) > time.Second
+}
+
+func (l Ledger) takeOver() error {
+	return change(l.Home, l.Genesis.Ledger, func(record disk.FS) error { return olderRelease{l, record}.handOver() })
+}
+
+// NoteRules ends the precautions against a rollback, if the ledger's node has reached rules that no older release can run.
+// That is noted beside the record, since the node's folder may be lost, and the marker may be on a read-only volume.
+func (l Ledger) NoteRules() {
+	mark := filepath.Join(Folder(l.Home, l.Genesis.Ledger), fmt.Sprint("rules-", chain.ProvenRules))
+	// A failure leaves the precautions in force until the next call.
+	if !l.isPastRollback() && node.RulesReached(l.Data) >= chain.ProvenRules && writeEmpty(mark) == nil {
+		_ = os.Remove(markerPath(l.Home, l.Genesis.Ledger))
+	}
+}
+
+func (l Ledger) isPastRollback() bool {
+	return l.Genesis.Rules >= chain.ProvenRules || node.RulesReached(Folder(l.Home, l.Genesis.Ledger)) >= chain.ProvenRules
+}
+
+// providerWholeSince returns the provider height since which the home has all that was signed. An older release may still run that node.
+func (l Ledger) providerWholeSince() (height uint64, isWhole bool) {
+	record, err := signer.Inspect(Folder(l.Home, chain.ProviderID))
+	isWhole = err == nil && !record.Lost
+	if exists(filepath.Join(l.ProviderData, voted.OldFileName)) && node.RulesReached(l.ProviderData) < chain.ProvenRules {
+		isWhole = !record.Lost && exists(filepath.Join(l.ProviderData, wholeFile)) && !hasCopiedVotes(l.ProviderData)
+	}
+	return max(record.RecoveredAt, node.HighestMark(l.ProviderData, recoveredPrefix)), isWhole
 }
 
 // closedAt returns the block at which this very folder has closed its ledger, or nil.
@@ -133,7 +159,7 @@ func (o olderRelease) closedAt(data disk.FS) (*light.Link, error) {
 		Holders  []string `max:"256" codec:"added"`
 	}
 	// Without the file the signer closes the ledger again, on the votes that it has taken over.
-	summed, _ := os.ReadFile(filepath.Join(o.data, closingsFile))
+	summed, _ := os.ReadFile(filepath.Join(o.Data, closingsFile))
 	raw, _ := disk.Checked(summed, 0)
 	if kept, unreadable := codec.Decode[ending](raw); unreadable == nil && kept.Own {
 		blocks, err := blockstore.Open(data, blockstore.Options{})
@@ -145,26 +171,14 @@ func (o olderRelease) closedAt(data disk.FS) (*light.Link, error) {
 	return nil, nil
 }
 
-func (o olderRelease) has(name string) bool { return exists(filepath.Join(o.data, name)) }
+func (o olderRelease) has(name string) bool { return exists(filepath.Join(o.Data, name)) }
 
 // writeMarker may fail. That release could notice no loss either, where the keys were on a read-only volume.
-func writeMarker(path string) {
-	if !exists(path) && os.WriteFile(path, nil, 0o600) == nil {
-		_ = disk.SyncDir(filepath.Dir(path))
-	}
-}
-
-// removeMarker may fail too. A marker that stays only makes a wiped node wait.
-func removeMarker(h home.Home, id chain.LedgerID) { _ = os.Remove(markerPath(h, id)) }
+func writeMarker(path string) { _ = writeEmpty(path) }
 
 func removeIfPresent(folder disk.FS, name string) error {
 	if err := folder.Remove(name); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return nil
-}
-
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return err == nil
 }

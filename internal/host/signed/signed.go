@@ -1,19 +1,16 @@
 // Package signed keeps a home's records of what its validator has signed, one for each ledger, and opens signers on them.
 //
 // A record is begun only at a moment when nothing can have been signed: as a validator's first key is made, or as it first
-// hears of a launch. So a record that is missing has been lost, however empty the rest of the home is.
+// runs a new consumer. So a record that is missing has been lost, however empty the rest of the home is.
 package signed
 
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"strconv"
 
 	"harbor/chain"
 	"harbor/internal/host/home"
-	"harbor/internal/node"
 	"harbor/internal/signer"
 	"harbor/internal/storage/disk"
 )
@@ -21,30 +18,46 @@ import (
 // Folder returns where the record of a ledger is. That is not with the keys, which may be on a read-only volume.
 func Folder(h home.Home, id chain.LedgerID) string { return h.Path("signed", strconv.Itoa(int(id))) }
 
+// A Ledger is one of those that a validator's home runs.
+type Ledger struct {
+	Home    home.Home
+	Genesis *chain.Genesis
+	// Data is the folder of its node, and ProviderData that of the provider's.
+	Data, ProviderData string
+}
+
 // A Signer has its ledger's record to itself until it is closed.
 type Signer struct {
 	*signer.Signer
+	ledger Ledger
 	folder *disk.Dir
 }
 
-// Open gives config its Disk, and opens the signer. The ledger's node, whose folder is data, must not be running.
-func Open(h home.Home, data string, config signer.Config) (*Signer, error) {
-	folder, err := openFolder(h, config.Genesis.Ledger)
+// Open gives config its Disk and Genesis, and opens the signer. The ledger's node must not be running.
+func (l Ledger) Open(config signer.Config) (*Signer, error) {
+	folder, err := openFolder(l.Home, l.Genesis.Ledger)
 	if err != nil {
 		return nil, err
 	}
-	opened := &Signer{folder: folder}
-	if config.Disk, err = folder, (olderRelease{h, config.Genesis, data, folder}).handOver(); err == nil {
+	config.Disk, config.Genesis = folder, l.Genesis
+	opened := &Signer{ledger: l, folder: folder}
+	if err = l.beginIfNew(config); err == nil {
+		err = olderRelease{l, folder}.handOver()
+	}
+	if err == nil {
 		opened.Signer, err = signer.Open(config)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("the signer cannot use %s: %w", Folder(h, config.Genesis.Ledger), err), folder.Close())
+		return nil, errors.Join(fmt.Errorf("the signer cannot use %s: %w", Folder(l.Home, l.Genesis.Ledger), err), folder.Close())
 	}
 	return opened, nil
 }
 
 // Close lets another process open the record.
-func (s *Signer) Close() error { return errors.Join(s.Signer.Close(), s.folder.Close()) }
+func (s *Signer) Close() error {
+	s.ledger.NoteRules()
+	return errors.Join(s.Signer.Close(), s.folder.Close())
+}
 
 // Inspect reads a ledger's record, which a signer may have open. One that cannot be read is as good as lost.
 func Inspect(h home.Home, id chain.LedgerID) signer.Status {
@@ -58,13 +71,17 @@ func Begin(h home.Home, id chain.LedgerID, key chain.PublicKey) error {
 	return change(h, id, func(folder disk.FS) error { return signer.Create(folder, key) })
 }
 
-// IsNewLaunch reports whether the validator can have signed nothing on a consumer. The home has then never heard of it,
-// and has been the validator's one home since before the launch. A backup from before the launch has not.
-func IsNewLaunch(h home.Home, providerData string, genesis *chain.Genesis) bool {
-	_, err := os.Lstat(h.GenesisPath(genesis.Ledger))
-	providers := Inspect(h, chain.ProviderID)
-	recoveredAt := max(providers.RecoveredAt, node.HighestMark(providerData, recoveredPrefix))
-	return errors.Is(err, fs.ErrNotExist) && !providers.Lost && recoveredAt < max(genesis.ProviderHeight, 1)
+// IsCopy reports whether ConfirmMove would change anything.
+func (l Ledger) IsCopy() bool {
+	return Inspect(l.Home, l.Genesis.Ledger).Copied || hasCopiedVotes(l.Data)
+}
+
+// ConfirmMove is the function of that name, for a home that an older release may have run last.
+func (l Ledger) ConfirmMove() error {
+	if err := l.takeOver(); err != nil {
+		return err
+	}
+	return ConfirmMove(l.Home, l.Genesis.Ledger)
 }
 
 // ConfirmMove takes the operator's word that a copied record is the newest, and that the original will never be used again.
@@ -73,11 +90,16 @@ func ConfirmMove(h home.Home, id chain.LedgerID) error {
 }
 
 // Forget lets a validator sign as if it had never done so on a ledger, which may fork it.
-func Forget(h home.Home, id chain.LedgerID) error {
-	return change(h, id, func(folder disk.FS) error {
-		removeMarker(h, id)
-		return signer.Forget(folder)
-	})
+func (l Ledger) Forget() error {
+	err := l.takeOver()
+	if err == nil && l.Genesis.Ledger == chain.ProviderID {
+		// The provider's record is about to look whole since its genesis, which must not make the consumers look new.
+		err = noteAllBegun(l.Home)
+	}
+	if err != nil {
+		return err
+	}
+	return change(l.Home, l.Genesis.Ledger, signer.Forget)
 }
 
 func change(h home.Home, id chain.LedgerID, apply func(disk.FS) error) error {

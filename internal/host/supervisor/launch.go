@@ -227,7 +227,7 @@ func (l *launcher) start(ctx context.Context, c *client.Client, listed *provider
 	if l.vacate(ctx, genesis.Value); ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if err := KeepLaunched(l.Home, l.config.Load(), genesis.Value); err != nil {
+	if err := l.Home.SaveGenesis(genesis.Value); err != nil {
 		return err
 	}
 	l.Log.Info("starting the node of a new ledger", "ledger", l.name, "application", listed.Terms.Application)

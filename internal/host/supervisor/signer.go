@@ -23,8 +23,8 @@ func (s Site) openSigner(genesis *chain.Genesis, own *Config, isRetired func() b
 		return nil, err
 	}
 	log := s.Log.With("ledger", genesis.Name)
-	opened, err := signed.Open(s.Home, own.Node(s.Home, genesis).Dir, signer.Config{
-		Genesis: genesis, Keys: keys, Retired: isRetired, Checkpoint: s.consentedCheckpoint, Liable: newLiability(s.Home, log).isLiable,
+	opened, err := own.Signed(s.Home, genesis).Open(signer.Config{
+		Keys: keys, Retired: isRetired, Checkpoint: s.consentedCheckpoint, Liable: newLiability(s.Home, log).isLiable,
 	})
 	if err != nil {
 		return nil, err
@@ -63,20 +63,10 @@ func connectToSigner(func() bool) (node.Signer, error) {
 	return signerconn.NewClient(conn), nil
 }
 
-// KeepLaunched saves the genesis of a consumer. If that is news to a validator, it first begins the ledger's record.
-// own is nil in a follower's home.
-func KeepLaunched(h home.Home, own *Config, genesis *chain.Genesis) error {
-	providers := &chain.Genesis{Name: chain.ProviderName}
-	if own != nil && signed.IsNewLaunch(h, own.Node(h, providers).Dir, genesis) {
-		keys, err := SigningKeys(h)
-		if err == nil {
-			err = signed.Begin(h, genesis.Ledger, keys[0].Public())
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return h.SaveGenesis(genesis)
+// Signed says where to find what the validator has signed on a ledger.
+func (c *Config) Signed(h home.Home, genesis *chain.Genesis) signed.Ledger {
+	providers := c.Node(h, &chain.Genesis{Name: chain.ProviderName})
+	return signed.Ledger{Home: h, Genesis: genesis, Data: c.Node(h, genesis).Dir, ProviderData: providers.Dir}
 }
 
 // checkSigner refuses a program whose nodes could not use this supervisor's signer. One from before 0.4.0 would read the keys, and

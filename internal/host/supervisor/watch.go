@@ -23,6 +23,9 @@ func (s *supervisor) watch(ctx context.Context) {
 	for sleep.For(ctx, watchInterval) {
 		s.guardKeys(ctx)
 		s.guardProfile()
+		for _, l := range s.all() {
+			s.setupOf(l).config.Signed(s.Home, l.genesis).NoteRules()
+		}
 		status := s.status(ctx, true)
 		s.notify(statusLine(status))
 		warnings.tell(status)

@@ -1,0 +1,57 @@
+package signed
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"harbor/chain"
+	"harbor/internal/host/home"
+	"harbor/internal/signer"
+	"harbor/internal/storage/disk"
+)
+
+// begunPath is an empty file, which says that a consumer has had a record. It shares the fate of the provider's record.
+func begunPath(h home.Home, id chain.LedgerID) string {
+	return filepath.Join(Folder(h, chain.ProviderID), fmt.Sprintf("begun-%d", id))
+}
+
+// beginIfNew starts the record of a consumer on which the validator can have signed nothing. The home has then never run
+// it, and has been the validator's one home since before the launch. A backup from before the launch has not.
+func (l Ledger) beginIfNew(config signer.Config) error {
+	id := l.Genesis.Ledger
+	if id == chain.ProviderID || exists(begunPath(l.Home, id)) {
+		return nil
+	}
+	since, isWhole := l.providerWholeSince()
+	hasRun := exists(markerPath(l.Home, id)) || config.Retired != nil && config.Retired()
+	if isWhole && since < max(l.Genesis.ProviderHeight, 1) && !hasRun && len(config.Keys) > 0 {
+		if err := signer.Create(config.Disk, config.Keys[0].Public()); err != nil {
+			return err
+		}
+	}
+	return writeEmpty(begunPath(l.Home, id))
+}
+
+func noteAllBegun(h home.Home) error {
+	ids, err := h.ConsumerIDs()
+	for _, id := range ids {
+		err = errors.Join(err, writeEmpty(begunPath(h, id)))
+	}
+	return err
+}
+
+// writeEmpty makes an empty file durable, with the folder that it is in.
+func writeEmpty(path string) error {
+	if exists(path) {
+		return nil
+	}
+	folder := filepath.Dir(path)
+	return errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(path, nil, 0o600), disk.SyncDir(folder), disk.SyncDir(filepath.Dir(folder)))
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
