@@ -1,6 +1,6 @@
 # One bad sector in an old segment stopped a node for good
 
-**Narrowed** by [the signer](signer.md#the-known-bugs). Votes are now stored twice, and moving the data folder away costs no wait under R4. A bad sector in that folder still needs the operator.
+**Closed** by [setting such files aside](setting-files-aside.md).
 
 Found by an independent tester (a model), in the area of storage, on a real ext4 over a device whose sectors fail.
 

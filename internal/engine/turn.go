@@ -67,6 +67,7 @@ func (e *Engine) tend(h *height.Height, alarm *pace.Alarm) {
 	e.resolver.Server.Advance(alarm)
 	e.recovery.CallRoll(h, alarm)
 	e.prover.Advance(h, alarm)
+	e.sectors.Advance(h.Number, alarm)
 
 	ask := e.standing.Inquire(h, alarm)
 	e.router.CarrySkip(h, ask)

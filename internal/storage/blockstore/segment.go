@@ -218,7 +218,7 @@ func checkReadable(file disk.File) error {
 }
 
 // badSectorsAsDamage lets a sealed segment be scanned and mended, where one bad sector would hide all its blocks.
-// An open one holds votes too, so a read that fails there stops the start.
+// An open one is set aside instead: see salvage.go.
 type badSectorsAsDamage struct{ disk.File }
 
 func (f badSectorsAsDamage) ReadAt(into []byte, offset int64) (int, error) {

@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -52,6 +53,8 @@ type Options struct {
 	PieceBytes, StageFrom int
 	// Unprune forgets that blocks were pruned, so that they count as missing.
 	Unprune bool
+	// Salvage lets the store open though an open segment has a bad sector. Whoever has signed those blocks must remember that elsewhere.
+	Salvage *disk.Salvage
 }
 
 // The sizes of a segment and of the caches.
@@ -75,6 +78,8 @@ type Store struct {
 	pieceBytes, stageFrom int
 	set                   atomic.Pointer[decodedSet]
 	unpacked              [cachedUnpacked]atomic.Pointer[unpackedBlock]
+	salvage               *disk.Salvage
+	salvaged              []Candidate
 
 	// writer is held by whoever adds to a segment, and guards what follows.
 	writer sync.Mutex
@@ -120,10 +125,14 @@ type Store struct {
 // segments that are not sealed, so that what it then says of them is both durable and intact.
 func Open(fs disk.FS, options Options) (*Store, error) {
 	s := &Store{
-		fs: fs, segmentBlocks: cmp.Or(options.SegmentBlocks, defaultSegmentBlocks), floor: 1,
+		fs: fs, segmentBlocks: cmp.Or(options.SegmentBlocks, defaultSegmentBlocks), floor: 1, salvage: options.Salvage,
 		pieceBytes: cmp.Or(options.PieceBytes, defaultPieceBytes), stageFrom: cmp.Or(options.StageFrom, defaultStageFrom),
 	}
-	if err := s.recover(options.Unprune); err != nil {
+	err := s.recover(options.Unprune)
+	if err == nil {
+		err = s.takeBack()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("cannot open the block store: %w", err)
 	}
 	return s, nil
@@ -140,9 +149,12 @@ func (s *Store) recover(unprune bool) error {
 }
 
 func (s *Store) recoverSegments() error {
-	for _, seg := range s.segments {
-		if !seg.sealed && seg.last >= s.floor {
-			if err := s.recoverSegment(seg); err != nil {
+	for _, seg := range slices.Clone(s.segments) {
+		if seg.sealed || seg.last < s.floor {
+			continue
+		}
+		if err := s.recoverSegment(seg); err != nil {
+			if err := s.setAside(seg, err); err != nil {
 				return err
 			}
 		}

@@ -75,6 +75,23 @@ func PeekJournal(path string) (records [][]byte, size int64, _ error) {
 	return records, j.size, err
 }
 
+// Journal returns the records of a journal that is aside, up to the first that cannot be read.
+func (a Aside) Journal() (records [][]byte, _ error) {
+	file, err := a.Open(a.Name)
+	if err != nil {
+		return nil, err
+	}
+	size, err := file.Size()
+	data := make([]byte, min(size, maxJournalBytes))
+	if err == nil {
+		_, err = io.ReadFull(io.NewSectionReader(file, 0, size), data)
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	return new(Journal).parse(data)
+}
+
 // parse moves size past each sound record.
 func (j *Journal) parse(rest []byte) (records [][]byte, _ error) {
 	for len(rest) >= lengthBytes {

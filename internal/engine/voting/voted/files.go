@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/storage/disk"
 )
 
 func (s *Shelf) write(batch []staged) error {
@@ -66,6 +68,11 @@ func (s *Shelf) recall(name string, journaled [][]byte) error {
 		return err
 	}
 	records = append(records, noted...)
+	salvaged, err := s.readAside()
+	if err != nil {
+		return err
+	}
+	records = append(salvaged, records...)
 	slices.SortStableFunc(records, func(a, b record) int {
 		return cmp.Or(cmp.Compare(a.Statement.Height, b.Statement.Height), cmp.Compare(a.Statement.Round, b.Statement.Round))
 	})
@@ -81,6 +88,38 @@ func (s *Shelf) readLog() (noted []record, _ error) {
 	if block == nil {
 		return nil, err
 	}
+	return decodeNote(block, note)
+}
+
+// readAside returns what can be read of the files that were set aside for a bad sector.
+func (s *Shelf) readAside() (records []record, _ error) {
+	salvage, candidates := s.log.Salvage()
+	files, err := salvage.Files()
+	if err != nil {
+		return nil, err
+	}
+	var raws [][]byte
+	for _, aside := range slices.DeleteFunc(files, func(aside disk.Aside) bool { return aside.Was != FileName }) {
+		read, err := aside.Journal()
+		if err != nil {
+			return nil, err
+		}
+		raws = append(raws, read...)
+	}
+	if records, err = decodeRecords(raws); err != nil {
+		return nil, fmt.Errorf("a file that was set aside %w", err)
+	}
+	for _, candidate := range candidates {
+		ofCandidate, err := decodeNote(candidate.Block, candidate.Note)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, ofCandidate...)
+	}
+	return records, nil
+}
+
+func decodeNote(block *chain.Block, note []byte) (noted []record, _ error) {
 	raws, err := codec.DecodeShared[[][]byte](note)
 	if err == nil {
 		noted, err = decodeRecords(raws)

@@ -78,6 +78,11 @@ func Open(fs disk.FS, log *blockstore.Store) (*Shelf, error) { return open(fs, l
 
 func open(fs disk.FS, log *blockstore.Store, name string) (*Shelf, error) {
 	journal, records, err := disk.OpenJournal(fs, name)
+	if salvage, _ := log.Salvage(); err != nil {
+		if err = salvage.SetAside(name, err); err == nil {
+			journal, records, err = disk.OpenJournal(fs, name)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
