@@ -35,6 +35,23 @@ After each flush, and before it signs, the signer puts the write's number in an 
 
 `cp -a` restores the label too, and shows by its times as before. On a file system without extended attributes the window stays open. The label also shows a disk that has lost both copies of the newest record, or has lied about a flush. It cost about 0.03 ms a block in one profile.
 
+## Keys that come back without their record
+
+`validator init` makes `signing/1.key` and a blank record. An operator who has lost a home may run it, and then put a backup of the keys in place.
+At first the blank record was believed as long as its own key was among the signer's. But a validator that has rotated and destroyed its first key restores only `2.key`, which leaves the new `1.key` where it is.
+On a loaded network of four, two validators did that while the only other holder of the newest blocks was down. They replaced saved blocks on both ledgers. Release 0.3.0 waited, since its markers came back with the keys.
+
+The signer could not tell that from a rotation. Now making a key also leaves an empty file, `signed/made-KEY`. Until a record holds a vote, a newer key without that file makes it count as lost,
+and no consumer's record is begun beside it. The same run then waits for the fourth validator, and keeps every receipt.
+
+| Option | Verdict |
+| --- | --- |
+| Take any new key for a restored one until the first vote | Founders who rotate before their first block would all wait under R4 |
+| Hold a record to its keys for good | A lone validator whose key file was damaged and put back would wait for ever |
+| **Note each key that is made here, and look until the first vote** | One more kind of empty file |
+
+Only the last was built. A key that is brought to a record which already holds votes is not noticed.
+
 ## Which way it errs
 
 A record that is wrongly taken for a copy costs a wait under R4, which is a few blocks unless most validators are in it. That happens after a crash followed by `chown`,

@@ -15,6 +15,8 @@ type Config struct {
 	Genesis *chain.Genesis
 	// Keys are one, or two around a rotation, the newest first.
 	Keys []chain.PrivateKey
+	// MadeHere, if set, reports whether the host made a key itself, so that it has signed nowhere else.
+	MadeHere func(chain.PublicKey) bool
 	// Checkpoint, if set, returns the host's newest, or nil. Liable, if set, speaks for sets that it does not cover.
 	Checkpoint func() *light.Checkpoint
 	Liable     light.Liable

@@ -12,17 +12,28 @@ import (
 
 // Inspect reads the record in a folder, which a signer may have open. Without one it fails with fs.ErrNotExist.
 func Inspect(folder string) (Status, error) {
+	found, _, err := peek(folder)
+	if err != nil {
+		return Status{}, err
+	}
+	return found.Status, nil
+}
+
+// BringsKeyTo reports whether a signer with this configuration would take the record in a folder for that of other keys.
+func (c *Config) BringsKeyTo(folder string) bool {
+	_, last, err := peek(folder)
+	return err == nil && c.hasBroughtKey(last.BlankFor)
+}
+
+func peek(folder string) (*state, record, error) {
 	// A label that was read after the record could be of a later write.
 	label := disk.PeekLabel(folder)
 	file, err := disk.Peek(filepath.Join(folder, recordName))
 	if err != nil {
-		return Status{}, err
+		return nil, record{}, err
 	}
-	found, _, err := readRecord(file, label)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return Status{}, err
-	}
-	return found.Status, nil
+	found, last, err := readRecord(file, label)
+	return found, last, errors.Join(err, file.Close())
 }
 
 // Create leaves the record of a key that has never signed on the ledger, unless there is a record already.

@@ -27,7 +27,7 @@ type record struct {
 	Number uint64
 	Origin origin
 	Domain chain.Domain
-	// BlankFor is the key that the record was made for, until a signer has opened it and set Domain.
+	// BlankFor is the key that the record was made for, until it holds a vote or is known to be lost.
 	BlankFor chain.PublicKey
 	Status   Status
 }
@@ -160,7 +160,7 @@ func (f *recordFile) reuse(held record, s *state) (err error) {
 	if err = errors.Join(err, f.removeDraft(), f.flushLast()); err != nil {
 		return err
 	}
-	f.last.Origin, f.last.Domain, f.last.BlankFor = origin{File: stamp.Identity}, f.domain, f.blankFor
+	f.last.Origin, f.last.Domain = origin{File: stamp.Identity}, f.domain
 	return f.overwrite(s)
 }
 
@@ -175,6 +175,7 @@ func (f *recordFile) removeDraft() error {
 func (f *recordFile) rest(s *state) error { return errors.Join(f.renew(s, true), f.close()) }
 
 func (f *recordFile) overwrite(s *state) error {
+	f.last.BlankFor = f.stillBlankFor(s)
 	f.last.Number, f.last.Status, f.last.Origin.Written = f.last.Number+1, s.Status, chain.TimeOf(f.now())
 	if err := f.flushLast(); err != nil {
 		return err
@@ -225,7 +226,7 @@ func (f *recordFile) replace(s *state, from origin) (err error) {
 		return err
 	}
 	from.File = stamp.Identity
-	f.last, f.trust = record{Version: formatVersion, Origin: from, Domain: f.domain, BlankFor: f.blankFor, Status: s.Status}, s.trust
+	f.last, f.trust = record{Version: formatVersion, Origin: from, Domain: f.domain, BlankFor: f.stillBlankFor(s), Status: s.Status}, s.trust
 	if t := s.trust; t.set != nil {
 		if err := trustPlace.write(f.file, codec.Encode(&storedTrust{t.height, t.providerHeight, t.set.Encode()})); err != nil {
 			return err

@@ -58,11 +58,9 @@ func Open(config Config) (*Signer, error) {
 	if file.domain != (chain.Domain{}) && file.domain != config.Genesis.Domain {
 		return nil, errors.New("the signer's record belongs to another ledger or network")
 	}
-	if file.blankFor != (chain.PublicKey{}) && !slices.ContainsFunc(config.Keys, func(key chain.PrivateKey) bool { return key.Public() == file.blankFor }) {
-		// Older keys have been put in a new home.
+	if config.hasBroughtKey(file.blankFor) { // S6
 		found.Lost, found.Copied = true, false
 	}
-	file.blankFor = chain.PublicKey{}
 	if file.domain = config.Genesis.Domain; found.trust.set == nil {
 		if found.trust, err = trustOf(config.Genesis); err != nil {
 			return nil, err

@@ -24,9 +24,11 @@ func (l Ledger) beginIfNew(config signer.Config) error {
 	if id == chain.ProviderID || exists(begunPath(l.Home, id)) {
 		return nil
 	}
+	// The provider's signer may not have started yet. Once it has, its record is no longer whole, so this comes first.
+	isBrought := config.BringsKeyTo(Folder(l.Home, chain.ProviderID))
 	since, isWhole := l.providerWholeSince()
 	hasRun := exists(markerPath(l.Home, id)) || config.Retired != nil && config.Retired()
-	if isWhole && since < max(l.Genesis.ProviderHeight, 1) && !hasRun && len(config.Keys) > 0 {
+	if !isBrought && isWhole && since < max(l.Genesis.ProviderHeight, 1) && !hasRun && len(config.Keys) > 0 {
 		if err := signer.Create(config.Disk, config.Keys[0].Public()); err != nil {
 			return err
 		}

@@ -33,13 +33,13 @@ type Signer struct {
 	folder *disk.Dir
 }
 
-// Open gives config its Disk and Genesis, and opens the signer. The ledger's node must not be running.
+// Open gives config its Disk, Genesis and MadeHere, and opens the signer. The ledger's node must not be running.
 func (l Ledger) Open(config signer.Config) (*Signer, error) {
 	folder, err := openFolder(l.Home, l.Genesis.Ledger)
 	if err != nil {
 		return nil, err
 	}
-	config.Disk, config.Genesis = folder, l.Genesis
+	config.Disk, config.Genesis, config.MadeHere = folder, l.Genesis, madeIn(l.Home)
 	opened := &Signer{ledger: l, folder: folder}
 	if err = l.beginIfNew(config); err == nil {
 		err = olderRelease{l, folder}.handOver()

@@ -81,10 +81,13 @@ func readSigningKeys(h home.Home) ([]signingKey, error) {
 	return keys, nil
 }
 
-// AddSigningKey stores a validator's next signing key.
+// AddSigningKey stores a validator's next signing key, which must have just been made.
 func AddSigningKey(h home.Home, key chain.PrivateKey) error {
 	numbers, err := signingKeyNumbers(h)
 	if err != nil {
+		return err
+	}
+	if err := signed.NoteNewKey(h, key.Public()); err != nil {
 		return err
 	}
 	return home.WriteKey(signingKeyPath(h, slices.Max(append(numbers, 0))+1), key)
