@@ -14,6 +14,12 @@ import (
 
 func TestNodesThatHaveLostTheirDataConfirmNoExportAndApproveNoSuccessor(t *testing.T) {
 	t.Parallel()
+	t.Run("with their records", func(t *testing.T) { retireAfterWipes(t, true) })
+	t.Run("but not their records", func(t *testing.T) { retireAfterWipes(t, false) })
+}
+
+func retireAfterWipes(t *testing.T, losesRecord bool) {
+	t.Parallel()
 	sh := startDevnet(t, "--consumers 1"+briefPeriods)
 	sh.run("transfer send --ledger provider --to-ledger quill --from alice --to carol --amount 5 --wait")
 	launcher := sh.joinedHome()
@@ -21,7 +27,9 @@ func TestNodesThatHaveLostTheirDataConfirmNoExportAndApproveNoSuccessor(t *testi
 	sh.control(supervisor.Control.Hold, "quill")
 	for _, wiped := range []string{"v0", "v1"} {
 		require.NoError(t, os.RemoveAll(devnet.ValidatorHome(sh.home, wiped).Path(supervisor.DefaultData, "1-quill")))
-		require.NoError(t, os.RemoveAll(signed.Folder(devnet.ValidatorHome(sh.home, wiped), 1)))
+		if losesRecord {
+			require.NoError(t, os.RemoveAll(signed.Folder(devnet.ValidatorHome(sh.home, wiped), 1)))
+		}
 	}
 	for _, validator := range []string{"v0", "v1", "v3"} {
 		require.NoError(t, devnet.Control(sh.home, validator).Release(t.Context(), "quill"))
@@ -29,7 +37,7 @@ func TestNodesThatHaveLostTheirDataConfirmNoExportAndApproveNoSuccessor(t *testi
 	sh.retire("quill")
 	sh.await("the wiped nodes have all that v3 has", func() bool {
 		height := sh.report("v3").Height
-		return height > 0 && sh.report("v0").Height == height && sh.report("v1").Height == height && sh.report("v0").CaughtUp
+		return height > 0 && sh.report("v0").Height == height && sh.report("v1").Height == height && sh.report("v0").CaughtUp == losesRecord
 	})
 
 	stale := filepath.Join(t.TempDir(), "stale")

@@ -35,12 +35,13 @@ func (s *shell) nodes() []supervisor.Node {
 	return ask[struct{ Nodes []supervisor.Node }](s, "harbor devnet nodes").Nodes
 }
 
-// status fails the test on any problem but those that follow from holding a node: missed blocks and their penalty.
+// status fails the test on any problem but missed blocks, which follow from holding a node.
 func (s *shell) status(validator string) (status supervisor.Status) {
 	s.t.Helper()
 	output, err := s.try("harbor validator status " + validator + " --json")
 	if err != nil {
-		require.Regexp(s.t, "DOWNTIME PENALTY AHEAD|JAILED|BANNED", err.Error())
+		require.ErrorContains(s.t, err, "DOWNTIME PENALTY AHEAD")
+		require.NotRegexp(s.t, "JAILED|BANNED", err.Error())
 	}
 	require.NoError(s.t, json.Unmarshal([]byte(output), &status))
 	return status

@@ -14,8 +14,8 @@ import (
 type backed struct {
 	disk   *memdisk.Disk
 	newest chain.Statement
-	// blocks are those of the kept rounds.
-	blocks []chain.Hash
+	// blocks are those of the kept rounds, and late those of the others.
+	blocks, late []chain.Hash
 }
 
 func (n *node) noteBacked(statement chain.Statement) {
@@ -29,7 +29,9 @@ func (n *node) noteBacked(statement chain.Statement) {
 	if statement.Before(b.newest.Position) {
 		return
 	}
-	if b.newest = statement; statement.Round < voted.KeptRounds && !slices.Contains(b.blocks, statement.Block) {
+	if b.newest = statement; statement.Round >= voted.KeptRounds {
+		b.late = append(b.late, statement.Block)
+	} else if !slices.Contains(b.blocks, statement.Block) {
 		b.blocks = append(b.blocks, statement.Block)
 	}
 }
@@ -70,8 +72,13 @@ func (b *backed) owed(memory signer.Memory, kept []*chain.Block) []chain.Hash {
 	if lock := memory.Lock; lock != nil && lock.Height == b.newest.Height && lock.Round >= voted.KeptRounds {
 		owed = append(owed, lock.Block)
 	}
-	if len(kept) <= voted.KeptRounds {
+	if len(kept) <= voted.KeptRounds || !b.isForLaterVote(kept[len(kept)-1].Header.Hash(), memory.Lock) {
 		owed = append(owed, b.newest.Block)
 	}
 	return owed
+}
+
+// isForLaterVote reports whether a block was stored for a vote that had yet to leave. Only a lock's is voted for again.
+func (b *backed) isForLaterVote(block chain.Hash, lock *chain.Certificate) bool {
+	return lock != nil && lock.Block == block || !slices.Contains(b.blocks, block) && !slices.Contains(b.late, block)
 }

@@ -87,10 +87,18 @@ func TestANodeRestartedAfterAFailedFlushKeepsWhatItSavesThroughAPowerCut(t *test
 // The storage packages cut and damage their files at every byte. This takes a sample through a whole node.
 func TestATornOrDamagedFileIsRepairedFromPeers(t *testing.T) {
 	t.Parallel()
-	s := newScript(t, calmPlan(4, 0))
+	p := calmPlan(4, 0)
+	damageInTurn(t, p, "record", "blocks", "state")
+	// Only then do small blocks go to the file of voted blocks.
+	p.stageFrom = 0
+	damageInTurn(t, p, "voted")
+}
+
+func damageInTurn(t *testing.T, p plan, prefixes ...string) {
+	s := newScript(t, p)
 	s.grow(s.provider(), 10)
 	victim := s.nodes[0]
-	for _, prefix := range []string{"record", "blocks", "state"} {
+	for _, prefix := range prefixes {
 		for trial := range 10 {
 			victim.kill()
 			spoiled := victim.disk.Clone()

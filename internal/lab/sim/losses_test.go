@@ -56,8 +56,6 @@ func restoreTwo(t *testing.T, p plan, blocks uint64, restore func(n *node, backu
 	for _, n := range restored {
 		n.replaceDisk(restore(n, backups[n]))
 		n.start()
-		// A stale read would end the run before the fork that this is about. It is checked below.
-		n.process.answers = true
 	}
 	rejoin()
 	var answered bool
