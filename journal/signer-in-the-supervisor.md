@@ -70,6 +70,9 @@ The records are in `signed/` and not beside the keys, because `signing/` may be 
 Deleting the markers at the import looked cleanest, and was wrong: 0.3.0 would have taken itself for new, and signed without its lock. Making the folder unreadable to 0.3.0 fails in the same way, once the operator wipes it.
 So one marker stays on ledgers below rules 5, and only `internal/host/signed/older.go` knows of it.
 
+The node's `closed` marker went later, since the record holds the closing. 0.3.0 wrote it before it knew whether it could close. So the import takes it as a promise to vote no more, and not as a closing of any block.
+While a rollback is possible, a signer that has closed its ledger leaves that file for 0.3.0 as it stops.
+
 Until rules 5 a hostile node can write a false `votes` file, and so silence its own signer on its own ledger. Confinement must not count on the signer before then.
 
 A builder's program that was built with 0.3.0 is refused. Letting it run would have been easy, since the import copes with it. But it reads every key, and would sign behind the signer's back.

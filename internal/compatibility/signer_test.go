@@ -17,6 +17,7 @@ import (
 	"harbor/internal/signer"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk"
+	"harbor/light"
 )
 
 // A keptNode is one ledger of a kept home.
@@ -101,6 +102,18 @@ func TestAKeptHomeBringsItsVotesLockAndClosingToTheSigner(t *testing.T) {
 		// Release 0.3.0 takes this for a loss.
 		require.FileExists(t, n.marker)
 		require.NoFileExists(t, n.path("whole"))
+	})
+}
+
+func TestAnOlderReleasesPromiseToSignNoMoreIsKeptBothWays(t *testing.T) {
+	eachKeptNode(t, func(t *testing.T, n keptNode) {
+		require.NoError(t, os.RemoveAll(n.path("closings")))
+		n.write(n.path("closed"), nil)
+		require.Equal(t, new(light.Link), n.start().Closed)
+
+		require.NoError(t, os.Remove(n.path("closed")))
+		require.NotNil(t, n.start().Closed)
+		require.FileExists(t, n.path("closed"), "a rollback needs it")
 	})
 }
 

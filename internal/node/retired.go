@@ -1,23 +1,10 @@
 package node
 
-import (
-	"os"
-	"path/filepath"
-	"sync/atomic"
-
-	"harbor/internal/storage/disk"
-)
-
-// closedFile, in the node's folder, says that the node may have promised to sign nothing more.
-const closedFile = "closed"
-
 // A Retirement is the provider's word that the node's ledger is retired. A ledger that was halted never hears it.
 type Retirement struct {
 	// Reached is the height of the newest block that the provider has read. Ended means that it has recorded that block as the last.
 	Reached uint64
 	Ended   bool
-	// noted means that closedFile is on the disk.
-	noted atomic.Bool
 }
 
 // Retire makes the node sign nothing more, since a later block would be missing from a successor. It goes
@@ -25,29 +12,11 @@ type Retirement struct {
 func (n *Node) Retire(r *Retirement) {
 	if r != nil {
 		n.retirement.Store(r)
-	} else if HasTriedToClose(n.config.Dir) {
-		n.retirement.CompareAndSwap(nil, new(Retirement))
 	}
 }
 
-// HasTriedToClose reports whether the node of a folder has closed its ledger, or has found that it may not.
-func HasTriedToClose(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, closedFile))
-	return err == nil
-}
-
-// mayClose reports whether the ledger is retired, this validator's node lacks no block that is known to exist, and it
-// will know of the retirement at every later start.
-func (n *Node) mayClose() bool {
-	r := n.retirement.Load()
-	if r == nil || n.signer == nil || !n.isReadable() {
-		return false
-	}
-	if !r.noted.Load() && os.WriteFile(filepath.Join(n.config.Dir, closedFile), nil, 0o600) == nil && disk.SyncDir(n.config.Dir) == nil {
-		r.noted.Store(true)
-	}
-	return r.noted.Load()
-}
+// mayClose reports whether the ledger is retired, and this validator's node lacks no block that is known to exist.
+func (n *Node) mayClose() bool { return n.isRetired() && n.signer != nil && n.isReadable() }
 
 func (n *Node) isRetired() bool { return n.retirement.Load() != nil }
 

@@ -59,6 +59,7 @@ func (n *Node) openSigner() error {
 	n.config.keys, n.signedAfter = reply.Keys, max(reply.Memory.Position.Height, 1)-1
 	if closed := reply.Memory.Closed; closed != nil {
 		n.signedAfter = max(n.signedAfter, closed.Height)
+		n.retirement.Store(new(Retirement))
 	}
 	return nil
 }

@@ -77,7 +77,7 @@ func Import(folder disk.FS, past *Memory) error {
 		if lock := past.Lock; lock != nil && lock.Height == s.Position.Height && (s.Lock == nil || lock.Round > s.Lock.Round) {
 			s.Lock = lock
 		}
-		if past.Closed != nil {
+		if past.Closed != nil && (s.Closed == nil || past.Closed.Hash != chain.Hash{}) {
 			s.Closed = past.Closed
 		}
 		if past.Lost {

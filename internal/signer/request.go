@@ -126,7 +126,7 @@ type Memory struct {
 	Voted bool
 	// Early are the votes that it has signed above that height.
 	Early []EarlyVote `max:"64"`
-	// Closed is the newest block at which it has closed the ledger.
+	// Closed is the newest block at which it has closed the ledger. It is zero if an older release may have closed it, at an unknown block.
 	Closed *light.Link
 	// Lost means that the validator may have signed more than this, so that rule R4 applies.
 	Lost bool

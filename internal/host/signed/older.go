@@ -23,6 +23,8 @@ import (
 const (
 	wholeFile    = "whole"
 	closingsFile = "closings"
+	// closedFile was written before any closing, and kept the node from voting again.
+	closedFile = "closed"
 	// recoveredPrefix is followed by the height at which the node got over a loss.
 	recoveredPrefix = "recovered-at-"
 )
@@ -149,7 +151,7 @@ func (l Ledger) providerWholeSince() (height uint64, isWhole bool) {
 	return max(record.RecoveredAt, node.HighestMark(l.ProviderData, recoveredPrefix)), isWhole
 }
 
-// closedAt returns the block at which this very folder has closed its ledger, or nil.
+// closedAt returns the block at which this very folder has closed its ledger, a zero link if it only may have, or nil.
 func (o olderRelease) closedAt(data disk.FS) (*light.Link, error) {
 	type ending struct {
 		Last     chain.Hash
@@ -168,7 +170,17 @@ func (o olderRelease) closedAt(data disk.FS) (*light.Link, error) {
 		}
 		return &light.Link{Height: blocks.Last(), Hash: kept.Last}, blocks.Close()
 	}
+	if o.has(closedFile) {
+		return new(light.Link), nil
+	}
 	return nil, nil
+}
+
+// handBack keeps that release from voting on a ledger that the signer has closed, while a rollback is possible.
+func (l Ledger) handBack(record signer.Status) {
+	if record.Closed != nil && exists(markerPath(l.Home, l.Genesis.Ledger)) {
+		writeMarker(filepath.Join(l.Data, closedFile))
+	}
 }
 
 func (o olderRelease) has(name string) bool { return exists(filepath.Join(o.Data, name)) }

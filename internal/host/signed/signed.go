@@ -56,6 +56,7 @@ func (l Ledger) Open(config signer.Config) (*Signer, error) {
 // Close lets another process open the record.
 func (s *Signer) Close() error {
 	s.ledger.NoteRules()
+	s.ledger.handBack(s.Status())
 	return errors.Join(s.Signer.Close(), s.folder.Close())
 }
 
