@@ -38,6 +38,7 @@ func (p *program) validatorControlCommands() []*cobra.Command {
 		p.controlCommand("resume-relay", "Start this validator's relay again", "", supervisor.Control.ResumeRelay),
 		block,
 		p.movedCommand(),
+		p.abandonCommand(),
 		p.resumeNetworkCommand(),
 	}
 }

@@ -26,7 +26,8 @@ the validator before you copied its home, and the original has not run since and
 After restoring a backup, wait instead: signing from an old record can fork a ledger.
 
 --forget is the last resort for a ledger that cannot go on otherwise, because its record is lost
-or its newest blocks are gone everywhere. The validator then signs there as if it never had.`,
+or its newest blocks are gone everywhere. The validator then signs there as if it never had.
+If only the block that is being voted on is gone, "harbor validator abandon" is safer.`,
 		Example: "  harbor validator moved",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {

@@ -91,7 +91,7 @@ I guessed that the log would always have those headers. The simulator, whose sig
 
 - R1 to R7 run in the node, since peers answer unsigned over its links. A signer that has lost its record therefore relies on an honest node until R4 ends.
 - The signer runs no block. With hostile nodes on a third of the power, it can be led to a false set. It still signs nothing twice.
-- A lock outlives its block. If every node that holds a locked block is wiped, the ledger waits until operators make their signers forget.
+- A lock outlives its block. If every node that holds a locked block is wiped, the ledger waits until operators [abandon it](abandoning-a-block.md).
 
 ## What went and came
 

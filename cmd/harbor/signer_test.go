@@ -12,7 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/chain"
 	"harbor/internal/host/devnet"
+	"harbor/internal/host/signed"
 	"harbor/internal/host/supervisor"
 )
 
@@ -74,6 +76,16 @@ func TestAMovedHomeThatNobodyCanVouchForWaitsForItsOperator(t *testing.T) {
 	north.awaitDoubt()
 	north.refused("harbor validator moved --forget quill", "runs no ledger")
 	north.run("harbor validator moved --forget provider")
+	north.awaitWork("")
+	north.run(pay)
+
+	north.refused("harbor validator abandon provider 1", "has passed block 1")
+	north.refused("harbor validator abandon provider 1000000", "not waiting")
+	north.run("harbor validator hold --ledger provider")
+	height := signed.Inspect(north.home, chain.ProviderID).Position.Height
+	north.run(fmt.Sprint("harbor validator abandon provider ", height))
+	require.Equal(t, height, signed.Inspect(north.home, chain.ProviderID).Abandoned)
+	north.run("harbor validator release --ledger provider")
 	north.awaitWork("")
 	north.run(pay)
 }

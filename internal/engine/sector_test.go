@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/chain"
 	"harbor/internal/storage/disk/memdisk"
 )
 
@@ -58,16 +57,7 @@ func TestALockedBlockComesBackFromAFileThatWasSetAside(t *testing.T) {
 	for name, payments := range map[string]int{"voted": 1, openSegment: 300} {
 		c := newCluster(t, 4)
 		c.comingLeader().take(c.payments(payments)...)
-		var lock *chain.Certificate
-		c.until(func() bool {
-			locked := 0
-			for _, m := range c.members {
-				if own := m.signer.Status().Lock; own.Height > m.Head().Height {
-					lock, locked = own, locked+1
-				}
-			}
-			return locked >= 2
-		})
+		lock := c.untilLocked()
 		c.restartAll(func() {
 			for _, m := range c.members {
 				size := int64(len(contentOf(m.disk, name)))

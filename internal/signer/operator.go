@@ -2,6 +2,7 @@ package signer
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"time"
@@ -62,6 +63,31 @@ func TakeForCopy(folder disk.FS) error {
 // Forget leaves the record of a validator that has never signed. One that has signed needs that only if the blocks
 // below its position are gone from every node, and it will then sign other blocks in their place.
 func Forget(folder disk.FS) error { return (&recordFile{fs: folder, now: time.Now}).rest(blank()) }
+
+// MayAbandon says why Abandon would refuse a height, or is nil.
+func (m *Memory) MayAbandon(height uint64) error {
+	switch at := m.Position.Height; {
+	case height < at:
+		return fmt.Errorf("this validator has passed block %d and is at height %d, so it cannot vote there again without the risk of signing twice", height, at)
+	case height > at+1:
+		return fmt.Errorf("this validator is only at height %d, so it is not waiting for block %d", at, height)
+	}
+	return nil
+}
+
+// Abandon takes an operator's word that no node holds the block on which the ledger is locked at a height. It is the one
+// exception to S3. Position and votes stay, so nothing is signed twice. But a block that was final may be replaced.
+func Abandon(folder disk.FS, height uint64) (refused error) {
+	err := amend(folder, false, func(s *state) {
+		if refused = s.MayAbandon(height); refused != nil {
+			return
+		}
+		if s.Abandoned = height; s.Position.Height == height {
+			s.Lock = nil
+		}
+	})
+	return errors.Join(refused, err)
+}
 
 // Import takes what a release before 0.4.0 kept with the node. That is believed, but never moves a record back.
 func Import(folder disk.FS, past *Memory) error {

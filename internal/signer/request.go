@@ -128,6 +128,8 @@ type Memory struct {
 	Early []EarlyVote `max:"64"`
 	// Closed is the newest block at which it has closed the ledger. It is zero if an older release may have closed it, at an unknown block.
 	Closed *light.Link
+	// Abandoned, unless zero, is a height at which its operator has given up waiting for a block that no node holds.
+	Abandoned uint64
 	// Lost means that the validator may have signed more than this, so that rule R4 applies.
 	Lost bool
 	// Trusted is the hash of the newest set that it has verified, with a height that this set signs.

@@ -71,8 +71,14 @@ func (h *Height) IsProposalCertified() bool {
 
 // PutsOff holds back a late round's prepare certificate until its block is here. Its signers may all have dropped that
 // block, and a third that was locked on it could then never vote again. To the rules this is only a late message.
+// At an abandoned height it does so in every round, and passes over a commit certificate, which comes again with its block.
 func (h *Height) PutsOff(certificate *chain.Certificate) bool {
-	if certificate.Kind != chain.KindPrepare || certificate.Round < voted.KeptRounds || h.Blocks[certificate.Block] != nil {
+	switch {
+	case certificate.Kind == chain.KindSkip || h.Blocks[certificate.Block] != nil:
+		return false
+	case certificate.Kind == chain.KindCommit:
+		return h.Abandoned
+	case certificate.Round < voted.KeptRounds && !h.Abandoned:
 		return false
 	}
 	// One whose block is lost must not displace the one that the leader has shown.

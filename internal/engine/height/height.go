@@ -46,6 +46,9 @@ type Height struct {
 	// the final block is on its way there.
 	LogRead, Saving bool
 
+	// Abandoned means that the operator has given up a lost block here, so a certificate counts only with its block.
+	Abandoned bool
+
 	// Teller sent the newest certificate, so its link works and it hears a quorum. It may be nil.
 	Teller *peerset.Peer
 	// Committed is a commit that over a third of the power has sent, so a quorum has prepared its block. It is

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"cmp"
+	"fmt"
 	"strings"
 
 	"harbor/chain"
@@ -112,4 +114,16 @@ func (r *Recovery) standbyProblem(h *height.Height, caughtUp bool) string {
 		return ""
 	}
 	return "this standby's record of its votes is lost or is a copy, and it has yet to get over that; until it has, it may be unable to sign if it gets a seat"
+}
+
+// LostBlockProblem says so if a stalled height waits for a block that this validator lacks.
+func (r *Recovery) LostBlockProblem(h *height.Height) string {
+	// Only a round's leader seeks the block of a lock, so several must have had their turn.
+	const triedRounds = 4
+	awaited := cmp.Or(h.Final(), h.Lock())
+	if awaited == nil || h.Holds(awaited.Block) || !r.Seat.TakesPart(h) || h.Final() == nil && h.Round.Round < awaited.Round+triedRounds {
+		return ""
+	}
+	return fmt.Sprintf("the ledger waits for block %d, which a quorum has voted for and no peer has supplied; "+
+		"if every node that held it has lost its data, see `harbor validator abandon --help`", h.Number)
 }

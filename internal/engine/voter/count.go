@@ -153,8 +153,8 @@ func (v *Voter) TakeFinal(h *height.Height, block *chain.Block, commit *chain.Ce
 	if final := h.Final(); final != nil && final.Block != commit.Block {
 		v.Fail(fmt.Errorf("two blocks are certified at height %d: over a third of the power is faulty", final.Height))
 	}
-	v.accept(h, commit)
 	v.AddBlock(h, block)
+	v.accept(h, commit)
 }
 
 // accept gives the rules a genuine certificate.

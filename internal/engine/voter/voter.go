@@ -67,6 +67,7 @@ type Voter struct {
 func (v *Voter) Enter(h *height.Height) {
 	v.position = h
 	memory := v.Seat.Signed()
+	h.Abandoned = memory.Abandoned == h.Number
 	for _, certificate := range []*chain.Certificate{memory.Opening, memory.Lock} {
 		// A block that is in the log is replayed from there.
 		if certificate != nil && (certificate.Kind != chain.KindCommit || v.Seat.Blocks.Last() < h.Number) {
