@@ -1,6 +1,6 @@
 # New disks during a halt that left votes stop the ledger
 
-**Narrowed** by [the signer](signer.md#the-known-bugs). Losing `data/` no longer causes it. It remains for a validator that loses its signer's record too.
+**Narrowed** by [the signer](signer.md#the-known-bugs). Losing `data/` no longer causes it. It remains for a validator that loses its signer's record too, and [then only](restored-locks.md#the-same-idea-widens-r7) while the round cannot end or has a lock.
 
 Known since [rule R7](bug-moved-validators-never-resume-consumer.md) was written, and still open.
 

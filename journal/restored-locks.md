@@ -38,3 +38,14 @@ It then asks once a round, and again each second, on the roll call's existing in
 ## What is left
 
 The third that reports may hold liars. A fork still needs restored and faulty validators to hold a third together, and now at least one of them must be faulty.
+
+## The same idea widens R7
+
+R7 ends a loss on a halted ledger. It used to count only validators that had voted for no block in any round of the open height. One failed proposal before a halt thus kept every new disk under R4 until the ledger resumed.
+But a quorum that has left a round without a lock shows that nothing became final there. So R7 now counts whoever stands in the node's own round, has no lock, and has signed nothing in that round.
+
+Spin finds that safe with two losses in turn over four rounds (6,183,373 states, too slow for `check.sh`, which has three). It forks if those with a lock count too (`LOCKED_R7`), and that takes the fourth round to show.
+Release 0.3 also counts answers from earlier rounds, so it is still told only by the old rule.
+
+[The bug remains](bug-new-disks-in-a-halt-with-votes.md) while a halted ledger's round cannot end, or while it has a lock and no block. Both need lost votes or a third that is down.
+[A loss after a failover](bug-move-after-failover-never-resumes.md) is unchanged: two of four seats then have no memory, and one liar beside them could hide a final block.

@@ -92,6 +92,30 @@ func TestValidatorsLoseTheirDataInTurnDuringAHaltThatLeftVotes(t *testing.T) {
 	}
 }
 
+func TestValidatorsGetNewDisksInTurnDuringAHaltWhoseVotesAreInEarlierRounds(t *testing.T) {
+	c := haltWithout(t, chain.KindPrepare)
+	require.True(t, c.members[1].signer.Status().Voted)
+	c.loses = nil
+	validators := slices.Clone(c.members)
+	for i, old := range validators {
+		c.isolate(old)
+		m, recovered := c.startWiped(keyOf(i), slices.Delete(slices.Clone(validators), i, i+1)...)
+		c.until(recovered)
+		validators[i] = m
+	}
+}
+
+// Release 0.3 would count it from an earlier round too.
+func TestAnOlderPeerIsNotToldThatAValidatorWhoHasVotedIsIdle(t *testing.T) {
+	c := haltWithout(t, chain.KindPrepare)
+	c.isolate(c.members[0])
+	c.older = []int{len(c.members)}
+	m, recovered := c.startWiped(keyOf(0), c.members[1:]...)
+	c.pass(10 * time.Second)
+	require.Equal(t, c.members[1].Status().Round, m.Status().Round)
+	require.False(t, recovered())
+}
+
 func TestValidatorsGetNewDisksInTurnDuringAHaltThatLeftVotes(t *testing.T) {
 	c := haltWithout(t, chain.KindSkip)
 	validators := slices.Clone(c.members)

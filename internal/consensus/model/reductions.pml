@@ -26,13 +26,13 @@ inline forget_hopeless_votes() {
 /* Validators of equal power that never restart are interchangeable, so they are kept sorted. */
 #define FIRST_ALIKE (RESTARTS == 0 && SET == EQUAL -> 0 : (DISK != INTACT -> RESTARTS : 1))
 #define LAST_ALIKE  (HONEST - 1 - (SET == HANDOVER))
-#define RANK(v)     ((((position[v] * 16 + lock_at[v]) * 2 + lock_on[v]) * 8 + voted[v]) * 2 + busy[v])
+#define RANK(v)     (((position[v] * 16 + lock_at[v]) * 2 + lock_on[v]) * 8 + voted[v])
 
 inline sort_alike_validators() {
 	for (p : FIRST_ALIKE .. LAST_ALIKE - 1) {
 		for (v : FIRST_ALIKE .. LAST_ALIKE - 1) {
 			if
-			:: RANK(v) > RANK(v + 1) -> SWAP(position); SWAP(reached); SWAP(lock_at); SWAP(lock_on); SWAP(voted); SWAP(busy)
+			:: RANK(v) > RANK(v + 1) -> SWAP(position); SWAP(reached); SWAP(lock_at); SWAP(lock_on); SWAP(voted)
 			:: else
 			fi
 		}

@@ -63,8 +63,8 @@ type Message struct {
 // Spare asks for no parts of new blocks for two seconds. The sender is so far behind that it fetches those blocks.
 type Spare struct{}
 
-// Idle says that the sender's ledger is halted or retired, and that it has voted for no block at its height,
-// nor skipped its round. It follows a reply to a peer that may be under rule R4, and is an answer in the sense of rule R7.
+// Idle says that the sender's ledger is halted or retired, and that it has no lock, and has signed
+// nothing in its round. It follows a reply to a peer that may be under rule R4, and is an answer in the sense of rule R7.
 // To a peer without a seat it says only that the sender has no lock.
 type Idle struct {
 	Position chain.Position
