@@ -1,0 +1,80 @@
+package rewrite
+
+import "harbor/internal/sandbox/wasm"
+
+// Most instructions cost one unit of fuel, which is about 0.4 ns.
+const (
+	callFuel, localsPerFuel = 8, 8
+	// slowFuel is the price of a division, or of arithmetic on floats.
+	slowFuel = 8
+	// Copying or filling memory costs bulkFuel, and its length >> bulkShift.
+	bulkFuel, bulkShift = 24, 2
+)
+
+func fuelOf(op byte) int64 {
+	switch {
+	case op == wasm.Block, op == wasm.Loop, op == wasm.End, op == wasm.Nop:
+		return 0
+	case op >= wasm.I32DivS && op <= wasm.I32RemU, op >= wasm.I64DivS && op <= wasm.I64RemU, op >= wasm.F32Ceil && op <= wasm.F64Max:
+		return slowFuel
+	}
+	return 1
+}
+
+// A meter adds up the price of each stretch of a function.
+type meter struct {
+	stretches []stretch
+	current   int
+}
+
+// A stretch is code that runs at most once for each payment at its start.
+type stretch struct {
+	at   int
+	fuel int64
+	// Only loops and calls look at what is left, since nothing else can repeat.
+	isLoop bool
+}
+
+func (m *meter) charge(fuel int64) { m.stretches[m.current].fuel += fuel }
+
+func (f *function) begin(isLoop bool) {
+	f.current, f.stretches = len(f.stretches), append(f.stretches, stretch{at: len(f.out), isLoop: isLoop})
+}
+
+// metered appends the function's code to out, with the payments and their checks.
+func (f *function) metered(out wasm.Code) wasm.Code {
+	refuelIfNegative := wasm.Code{}.I64(0).Op(wasm.I64LtS).If(wasm.Code{}.Get(f.spare.stack).Call(f.refuel()))
+	out = out.Global(f.stack()).I64(max(f.weight, minFrame)).Op(wasm.I64Sub).Tee(f.spare.stack).
+		Global(f.fuel()).Op(wasm.I64Or).Op(refuelIfNegative...)
+	done := 0
+	for _, s := range f.stretches {
+		out, done = out.Op(f.out[done:s.at]...), s.at
+		if s.fuel > 0 {
+			out = out.Global(f.fuel()).I64(s.fuel).Op(wasm.I64Sub).SetGlobal(f.fuel())
+		}
+		if s.isLoop {
+			out = out.Global(f.fuel()).Op(refuelIfNegative...)
+		}
+	}
+	return out.Op(f.out[done:]...)
+}
+
+var (
+	refuelSignature = wasm.Takes(wasm.I64)
+	trap            = wasm.Code{wasm.Unreachable}
+)
+
+// refuelBody is the one function that the rewriter adds. It traps if the call is out of fuel or of stack. Otherwise
+// it takes another slice of fuel from the reserve, and yields.
+//
+// Go cannot preempt compiled guest code, so a garbage collection would stop the whole node until the call's end.
+// Growing the memory by nothing returns to Go for a moment. An import would too, but would renumber every function.
+func (w *rewriter) refuelBody() wasm.Code {
+	const stack, total = 0, 1
+	return wasm.Code{1, 1, wasm.I64}.
+		Get(stack).SetGlobal(w.stack()).
+		Global(w.fuel()).Global(w.reserve()).Op(wasm.I64Add).Tee(total).Get(stack).Op(wasm.I64Or).I64(0).Op(wasm.I64LtS).If(trap).
+		Get(total).I64(SliceFuel).Get(total).I64(SliceFuel).Op(wasm.I64LtS, wasm.Select).SetGlobal(w.fuel()).
+		Get(total).Global(w.fuel()).Op(wasm.I64Sub).SetGlobal(w.reserve()).
+		I32(0).Op(wasm.MemoryGrow, 0, wasm.Drop, wasm.End)
+}
