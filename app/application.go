@@ -31,6 +31,9 @@ type Application struct {
 	// IsKeyless, if set, picks out the application's own accounts, such as an escrow. A user's payment
 	// to one fails, and a transfer to one goes back unless OnArrival moves the funds on.
 	IsKeyless func(*View, chain.Address) bool
+	// Interpreted is not for builders. Harbor sets it for a compiled module, and it gives the same module without
+	// the compiler. A node turns to that when it disagrees with a certified block.
+	Interpreted func() (*Application, error)
 }
 
 // Check refuses an application that could not run.
@@ -84,8 +87,8 @@ func (a *Application) Operation(kind string) AnyOperation {
 // freesFunds reports whether users may move the ledger's own currency with the operations of every ledger.
 func (a *Application) freesFunds(at *Moment) bool {
 	return slices.ContainsFunc(a.Operations, func(operation AnyOperation) bool {
-		marked, can := operation.(interface{ freesFunds(*Moment) bool })
-		return can && marked.freesFunds(at)
+		marked, can := operation.(interface{ FreesFunds(*Moment) bool })
+		return can && marked.FreesFunds(at)
 	})
 }
 

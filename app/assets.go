@@ -5,6 +5,8 @@ import (
 	"strconv"
 
 	"harbor/chain"
+	"harbor/internal/sandbox/abi"
+	"harbor/internal/sandbox/guest"
 )
 
 // AssetRules is the version of Harbor's rules that brought other ledgers' currencies.
@@ -41,6 +43,9 @@ func (v *View) isOwn(asset chain.Asset) bool { return asset == v.Ledger || asset
 
 // AssetBalance returns what an account holds of any asset, the ledger's own included.
 func (v *View) AssetBalance(account chain.Address, asset chain.Asset) uint64 {
+	if guest.IsInside {
+		return guest.Number(abi.AssetBalance, abi.Order{From: account, Asset: asset})
+	}
 	if v.isOwn(asset) {
 		return v.Balance(account)
 	}
@@ -50,9 +55,15 @@ func (v *View) AssetBalance(account chain.Address, asset chain.Asset) uint64 {
 
 // Holdings yields the balances of other ledgers' currencies, in order of account and then asset,
 // starting at from.
-func (v *View) Holdings(from chain.Address) iter.Seq[Holding] {
+func (v *View) Holdings(from chain.Address) iter.Seq[Holding] { return v.HoldingsFrom(from, 0) }
+
+// HoldingsFrom is Holdings from one asset of that account on.
+func (v *View) HoldingsFrom(from chain.Address, asset chain.Asset) iter.Seq[Holding] {
+	if guest.IsInside {
+		return askForEach(abi.NextHolding, abi.Order{From: from, Asset: asset})
+	}
 	return func(yield func(Holding) bool) {
-		for key, amount := range holdings.From(v.bank(), holdingKey{Account: from}) {
+		for key, amount := range holdings.From(v.bank(), holdingKey{from, asset}) {
 			if !yield(Holding{key.Account, key.Asset, amount}) {
 				return
 			}
@@ -62,6 +73,9 @@ func (v *View) Holdings(from chain.Address) iter.Seq[Holding] {
 
 // TransferAsset is Transfer for any asset, the ledger's own included.
 func (c *Context) TransferAsset(from, to chain.Address, asset chain.Asset, amount uint64) error {
+	if guest.IsInside {
+		return askToMove(abi.TransferAsset, abi.Order{From: from, To: to, Asset: asset, Amount: amount}, "")
+	}
 	if from == abroad || to == abroad {
 		return errAbroad
 	}

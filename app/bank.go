@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"harbor/chain"
+	"harbor/internal/sandbox/abi"
+	"harbor/internal/sandbox/guest"
 )
 
 // BankNamespace holds the balances, the supply and the transfers under way. Only this package writes
@@ -39,10 +41,18 @@ func (c *Context) setNumber(key []byte, n uint64) {
 }
 
 // Balance returns what an account holds.
-func (v *View) Balance(account chain.Address) uint64 { return v.number(v.balanceKey(account)) }
+func (v *View) Balance(account chain.Address) uint64 {
+	if guest.IsInside {
+		return guest.Number(abi.Balance, abi.Order{From: account})
+	}
+	return v.number(v.balanceKey(account))
+}
 
 // HasAccount reports whether an account was ever funded or opened here. No other may send a transaction.
 func (v *View) HasAccount(account chain.Address) bool {
+	if guest.IsInside {
+		return guest.Is(abi.HasAccount, abi.Order{From: account})
+	}
 	_, found := v.get(v.balanceKey(account))
 	return found
 }
@@ -50,16 +60,28 @@ func (v *View) HasAccount(account chain.Address) bool {
 // OpenAccount lets an account send transactions although it has never held funds, as the owner of
 // something else must.
 func (c *Context) OpenAccount(account chain.Address) {
+	if guest.IsInside {
+		guest.Ask(abi.OpenAccount, abi.Order{From: account})
+		return
+	}
 	if !account.IsZero() && !c.HasAccount(account) {
 		c.setNumber(c.balanceKey(account), 0)
 	}
 }
 
 // Supply returns the sum of all balances.
-func (v *View) Supply() uint64 { return v.number([]byte(supplyKey)) }
+func (v *View) Supply() uint64 {
+	if guest.IsInside {
+		return guest.Number(abi.Supply, abi.Order{})
+	}
+	return v.number([]byte(supplyKey))
+}
 
 // Balances yields every account, in order of address, starting at from.
 func (v *View) Balances(from chain.Address) iter.Seq2[chain.Address, uint64] {
+	if guest.IsInside {
+		return askForAmounts(abi.NextBalance, from)
+	}
 	return func(yield func(chain.Address, uint64) bool) {
 		for key, value := range v.scan([]byte(balancePrefix), append([]byte(balancePrefix), from[:]...)) {
 			amount, _ := binary.Uvarint(value)
@@ -72,11 +94,17 @@ func (v *View) Balances(from chain.Address) iter.Seq2[chain.Address, uint64] {
 
 // Transfer moves funds. The application decides whose funds a sender may move.
 func (c *Context) Transfer(from, to chain.Address, amount uint64) error {
+	if guest.IsInside {
+		return askToMove(abi.Transfer, abi.Order{From: from, To: to, Amount: amount}, "")
+	}
 	return c.move(chain.Event{Kind: chain.EventTransfer, From: from, To: to, Amount: amount})
 }
 
 // Burn destroys funds.
 func (c *Context) Burn(from chain.Address, amount uint64) error {
+	if guest.IsInside {
+		return askToMove(abi.Burn, abi.Order{From: from, Amount: amount}, "")
+	}
 	return c.move(chain.Event{Kind: chain.EventBurn, From: from, Amount: amount})
 }
 

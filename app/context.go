@@ -1,11 +1,14 @@
 package app
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"unicode/utf8"
 
 	"harbor/chain"
+	"harbor/internal/sandbox/abi"
+	"harbor/internal/sandbox/guest"
 )
 
 // A Context is what a handler may do: read and change its state, move funds and emit events.
@@ -19,13 +22,27 @@ type Context struct {
 
 // WaiveVital holds this transaction to the state's limit and price, though its operations are Vital.
 // An operation calls it for a use that could be repeated without end.
-func (c *Context) WaiveVital() { c.waived = true }
+func (c *Context) WaiveVital() {
+	if guest.IsInside {
+		guest.Ask(abi.WaiveVital, abi.Order{})
+	}
+	c.waived = true
+}
 
 // HasWaivedVital reports whether this transaction has called WaiveVital.
-func (c *Context) HasWaivedVital() bool { return c.waived }
+func (c *Context) HasWaivedVital() bool {
+	if guest.IsInside {
+		return guest.Is(abi.HasWaivedVital, abi.Order{})
+	}
+	return c.waived
+}
 
 // write sets key to value, or deletes it if value is nil.
 func (c *Context) write(key, value []byte) {
+	if guest.IsInside {
+		askToWrite(key, value)
+		return
+	}
 	if len(key) > MaxKeyBytes || len(value) > MaxValueBytes {
 		panic(ErrTooMuchWork.Because("a key is over %d bytes or a value over %d", MaxKeyBytes, MaxValueBytes))
 	}
@@ -54,21 +71,33 @@ var assetEvents = []string{chain.EventAssetMoved, chain.EventSent, chain.EventAr
 // Emit records an event in the receipt. Transfer and Burn emit their own, and their kinds are
 // reserved so that those events always mean that a balance changed.
 func (c *Context) Emit(event chain.Event) {
+	if err := c.CheckEvent(event); err != nil {
+		panic(err.Error())
+	}
+	c.emit(event)
+}
+
+// CheckEvent returns why Emit would fail the transaction, if it would.
+func (c *Context) CheckEvent(event chain.Event) error {
 	switch {
 	case event.Kind == chain.EventTransfer || event.Kind == chain.EventFee || event.Kind == chain.EventBurn,
 		c.Rules >= AssetRules && slices.Contains(assetEvents, event.Kind),
 		c.Rules >= chain.FairRules && (event.Kind == chain.EventMemo || event.Kind == chain.EventSponsored),
 		c.Rules >= chain.StrictRules && event.Kind == chain.EventHasMemo:
-		panic(fmt.Sprintf("events of kind %q are the ledger's own", event.Kind))
+		return fmt.Errorf("events of kind %q are the ledger's own", event.Kind)
 	case len(event.Kind) == 0 || len(event.Kind) > 32 || len(event.Subject) > 128 || event.Amount > chain.MaxAmount:
-		panic("an event needs a kind of 1 to 32 bytes, a subject of at most 128 and an amount below 2^53")
+		return errors.New("an event needs a kind of 1 to 32 bytes, a subject of at most 128 and an amount below 2^53")
 	case !utf8.ValidString(event.Kind) || !utf8.ValidString(event.Subject):
-		panic("an event's text must be UTF-8")
+		return errors.New("an event's text must be UTF-8")
 	}
-	c.emit(event)
+	return nil
 }
 
 func (c *Context) emit(event chain.Event) {
+	if guest.IsInside {
+		guest.Call(abi.Emit, abi.Bytes(&abi.Order{From: event.From, To: event.To, Amount: event.Amount}), []byte(event.Kind), []byte(event.Subject))
+		return
+	}
 	c.spendOnChange(0)
 	c.run.events = append(c.run.events, event)
 }

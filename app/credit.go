@@ -7,6 +7,8 @@ import (
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/sandbox/abi"
+	"harbor/internal/sandbox/guest"
 )
 
 // credits holds what is left of each account's fee credit, and has no zeros. The funds are in chain.CreditPool.
@@ -44,6 +46,9 @@ var Sponsor = NewOperation("harbor-sponsor", func(c *Context, s Sponsorship) err
 // Sponsor opens an account, and turns funds of a sponsor into fee credit for it. Credit pays the account's
 // fees and prices of state before its balance does, and can be used for nothing else.
 func (c *Context) Sponsor(sponsor, account chain.Address, amount uint64) error {
+	if guest.IsInside {
+		return askToMove(abi.Sponsor, abi.Order{From: sponsor, To: account, Amount: amount}, "")
+	}
 	switch err := (Sponsorship{account, amount}).Check(); {
 	case c.Rules < chain.FairRules:
 		return ErrNotAllowed.Because("fee credit needs version %d of Harbor's rules", chain.FairRules)
@@ -65,6 +70,9 @@ func (c *Context) Sponsor(sponsor, account chain.Address, amount uint64) error {
 
 // FeeCredit returns what sponsors have paid toward an account's coming fees.
 func (v *View) FeeCredit(account chain.Address) uint64 {
+	if guest.IsInside {
+		return guest.Number(abi.FeeCredit, abi.Order{From: account})
+	}
 	if v.Rules < chain.FairRules {
 		return 0
 	}
@@ -73,7 +81,17 @@ func (v *View) FeeCredit(account chain.Address) uint64 {
 }
 
 // FeeCredits yields every account that has fee credit, in order of address.
-func (v *View) FeeCredits() iter.Seq2[chain.Address, uint64] { return credits.All(v.bank()) }
+func (v *View) FeeCredits() iter.Seq2[chain.Address, uint64] {
+	return v.FeeCreditsFrom(chain.Address{})
+}
+
+// FeeCreditsFrom is FeeCredits from one account on.
+func (v *View) FeeCreditsFrom(from chain.Address) iter.Seq2[chain.Address, uint64] {
+	if guest.IsInside {
+		return askForAmounts(abi.NextFeeCredit, from)
+	}
+	return credits.From(v.bank(), from)
+}
 
 // HasFeeCredits is false if no account has any, which spares most ledgers a look for each transaction.
 func (v *View) HasFeeCredits() bool { return v.Balance(creditPool) > 0 }

@@ -14,6 +14,23 @@ type Failure struct {
 	code, detail string
 	// callers is where a panic came from. Any sender may cause one, so it is formatted only if shown.
 	callers *[32]uintptr
+	// stack takes the place of callers for a failure that a module reports.
+	stack string
+}
+
+// A Fault is the node's own trouble, such as a failed read of its disk or a lack of memory. Other nodes will not
+// meet it, so it must never become a transaction's result. A panic with one passes through this package.
+type Fault interface {
+	error
+	NodeFault()
+}
+
+// passOnFault must see whatever this package recovers from.
+func passOnFault(cause any) any {
+	if fault, is := cause.(Fault); is {
+		panic(fault)
+	}
+	return cause
 }
 
 // The failures that every ledger can give.
@@ -41,6 +58,14 @@ func NewFailure(code string) *Failure {
 		panic(fmt.Sprintf("app: %q is not a failure code such as insufficient_funds", code))
 	}
 	return &Failure{code: code}
+}
+
+// ReportedFailure is for programs that run applications. It gives the failure that a module reports.
+func ReportedFailure(code, detail, stack string) *Failure {
+	if !codePattern.MatchString(code) {
+		code = ErrFailed.code
+	}
+	return &Failure{code: code, detail: detail, stack: stack}
 }
 
 // Because returns the same failure with a detail for people.
@@ -78,7 +103,7 @@ func FailureCode(err error) string {
 
 // recoverInto turns a panic into an error. A meter that runs out panics with its Failure.
 func recoverInto(err *error) {
-	switch cause := recover().(type) {
+	switch cause := passOnFault(recover()).(type) {
 	case nil:
 	case *Failure:
 		*err = cause
@@ -94,8 +119,11 @@ func recoverInto(err *error) {
 // It is for logs and tests: it differs from one build to another, so no block may depend on it.
 func PanicStack(err error) string {
 	failure, ok := errors.AsType[*Failure](err)
-	if !ok || failure == nil || failure.callers == nil {
+	if !ok || failure == nil {
 		return ""
+	}
+	if failure.callers == nil {
+		return failure.stack
 	}
 	var stack strings.Builder
 	for frames, more := runtime.CallersFrames(failure.callers[:]), true; more; {

@@ -1,6 +1,10 @@
 package app
 
-import "harbor/chain"
+import (
+	"harbor/chain"
+	"harbor/internal/sandbox/abi"
+	"harbor/internal/sandbox/guest"
+)
 
 // maxHintWork bounds the reads and the hints of one transaction. Those past it are dropped.
 const maxHintWork = 32
@@ -26,12 +30,22 @@ func NewHints(reader Reader, moment Moment) *Hints {
 }
 
 // Account names an account whose balance the operation touches.
-func (h *Hints) Account(account chain.Address) { h.add(h.balanceKey(account)) }
+func (h *Hints) Account(account chain.Address) {
+	if guest.IsInside {
+		guest.Ask(abi.HintAccount, abi.Order{From: account})
+		return
+	}
+	h.add(h.balanceKey(account))
+}
 
 // Hint names an entry that the operation reads, sets or deletes.
 func (m Map[K, V]) Hint(h *Hints, key K) { h.add(m.key(&h.View, &key)) }
 
 func (h *Hints) add(key []byte) {
+	if guest.IsInside {
+		guest.Call(abi.HintEntry, key, nil, nil)
+		return
+	}
 	h.Spend(1)
 	start := len(h.space)
 	h.space = append(h.space, key...)
@@ -59,7 +73,7 @@ func (h *Hints) Collect(sender chain.Address, steps []Step) {
 	h.collect(sender, maxHintWork, func(h *Hints) {
 		h.Account(sender)
 		for _, step := range steps {
-			step.hint(h)
+			step.Hint(h)
 		}
 	})
 }
@@ -68,7 +82,7 @@ func (h *Hints) collect(sender chain.Address, budget uint64, name func(*Hints)) 
 	view := h.View
 	defer func() {
 		// A faulty hint must not stop the ledger, nor spoil the next.
-		_ = recover()
+		passOnFault(recover())
 		h.View = view
 	}()
 	h.Sender, *h.meter = sender, meter{left: budget}

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"harbor/chain"
+	"harbor/internal/sandbox/abi"
+	"harbor/internal/sandbox/guest"
 )
 
 // ErrNoKey refuses what nobody could ever take out of an account again.
@@ -18,6 +20,14 @@ var (
 // IsClosed reports whether an account is one of Harbor's own that no user may put funds in, on any ledger.
 func IsClosed(account chain.Address) bool { return slices.Contains(closed[:], account) }
 
+// IsHarbors reports whether an account is one of Harbor's own, which no key controls.
+func IsHarbors(account chain.Address) bool {
+	if guest.IsInside {
+		return guest.Is(abi.IsHarbors, abi.Order{From: account})
+	}
+	return account == feePool || IsClosed(account)
+}
+
 // Serve tells the run whose block it is, so that it knows that application's accounts and whether it frees funds.
 func (r *Run) Serve(a *Application) *Run {
 	r.application = a
@@ -30,7 +40,7 @@ func (r *Run) Serve(a *Application) *Run {
 // It is false before version 3 of Harbor's rules.
 func (c *Context) IsKeyless(account chain.Address) bool {
 	isOwn := c.run.application.IsKeyless
-	return c.Rules >= chain.FairRules && (account == feePool || IsClosed(account) || isOwn != nil && isOwn(&c.View, account))
+	return c.Rules >= chain.FairRules && (IsHarbors(account) || isOwn != nil && isOwn(&c.View, account))
 }
 
 // CheckPayee refuses an account in which a user's payment would be lost. That is any without a key but

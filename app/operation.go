@@ -39,9 +39,12 @@ type Step interface {
 	IsVital() bool
 	// Spends is what its operation says that it takes from the sender's balance, or 0.
 	Spends(*View) uint64
-	hint(*Hints)
-	// decode replaces the arguments.
-	decode(body []byte) error
+	// Hint names the entries that the step will probably touch.
+	Hint(*Hints)
+	// DecodingWork is what decoding the step has cost, with its checks and hints. Only a module's is metered.
+	DecodingWork() uint64
+	// Decode replaces the arguments.
+	Decode(body []byte) error
 }
 
 // An Operation is one kind of change, whose arguments are a T. If T has a method Check() error, a
@@ -147,7 +150,8 @@ func (o *Operation[T]) FreeingFundsSince(version uint32) *Operation[T] {
 	return o
 }
 
-func (o *Operation[T]) freesFunds(at *Moment) bool {
+// FreesFunds reports whether the mark FreeingFunds is in force.
+func (o *Operation[T]) FreesFunds(at *Moment) bool {
 	// Earlier rules freed funds even under a version that lacks the operation, and their blocks must replay.
 	return o.frees && o.freesSince <= at.Version && (o.since <= at.Version || at.Rules < chain.StrictRules)
 }
@@ -167,10 +171,12 @@ type step[T any] struct {
 
 func (s *step[T]) Apply(c *Context) error { return s.operation.apply(c, s.arguments) }
 
+func (*step[T]) DecodingWork() uint64 { return 0 }
+
 func (s *step[T]) IsVital() bool { return s.operation.vital }
 
 func (s *step[T]) FirstRules() uint32 {
-	if arguments, ok := any(&s.arguments).(interface{ FirstRules() uint32 }); ok {
+	if arguments, ok := asRuled(&s.arguments); ok {
 		return max(s.operation.rules, arguments.FirstRules())
 	}
 	return s.operation.rules
@@ -181,17 +187,17 @@ func (s *step[T]) Spends(v *View) uint64 {
 		return 0
 	}
 	// A faulty function must not stop the node.
-	defer func() { _ = recover() }()
+	defer func() { passOnFault(recover()) }()
 	return min(s.operation.spend(v, s.arguments), chain.MaxAmount)
 }
 
-func (s *step[T]) hint(h *Hints) {
+func (s *step[T]) Hint(h *Hints) {
 	if s.operation.hints != nil {
 		s.operation.hints(h, s.arguments)
 	}
 }
 
-func (s *step[T]) decode(body []byte) (err error) {
+func (s *step[T]) Decode(body []byte) (err error) {
 	defer recoverInto(&err)
 	// The copy keeps a handler from changing the block that it came in.
 	if s.arguments, err = s.operation.codec.Decode(body); err != nil {
@@ -208,8 +214,22 @@ func (s *step[T]) CheckUnder(rules uint32) (err error) {
 	return check(s.arguments)
 }
 
+// These assertions each stay in one place, and so have one cache, which a module fills as it starts.
+//
+//go:noinline
+func asChecker(arguments any) (checker interface{ Check() error }, is bool) {
+	checker, is = arguments.(interface{ Check() error })
+	return checker, is
+}
+
+//go:noinline
+func asRuled(arguments any) (ruled interface{ FirstRules() uint32 }, is bool) {
+	ruled, is = arguments.(interface{ FirstRules() uint32 })
+	return ruled, is
+}
+
 func check(arguments any) error {
-	if checker, ok := arguments.(interface{ Check() error }); ok {
+	if checker, ok := asChecker(arguments); ok {
 		return checker.Check()
 	}
 	return nil
@@ -218,7 +238,7 @@ func check(arguments any) error {
 // Decode implements AnyOperation.
 func (o *Operation[T]) Decode(body []byte) (Step, error) {
 	s := &step[T]{operation: o}
-	if err := s.decode(body); err != nil {
+	if err := s.Decode(body); err != nil {
 		return nil, err
 	}
 	return s, nil

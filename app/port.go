@@ -2,6 +2,8 @@ package app
 
 import (
 	"harbor/chain"
+	"harbor/internal/sandbox/abi"
+	"harbor/internal/sandbox/guest"
 )
 
 // A Port is where a ledger stands with the provider, through which all its transfers go.
@@ -41,6 +43,10 @@ var (
 
 // Port returns where the ledger stands with the provider.
 func (v *View) Port() Port {
+	if guest.IsInside {
+		port, _ := askFor[Port](abi.Port, abi.Order{})
+		return port
+	}
 	port := portCell.Get(v.bank())
 	if port.Currency == chain.ProviderID {
 		port.Currency = v.Ledger
@@ -49,7 +55,12 @@ func (v *View) Port() Port {
 }
 
 // Outgoing returns the transfer that follows the first `after`, unless the provider has confirmed it.
-func (v *View) Outgoing(after uint64) (chain.Transfer, bool) { return outgoing.Get(v.bank(), after) }
+func (v *View) Outgoing(after uint64) (chain.Transfer, bool) {
+	if guest.IsInside {
+		return askFor[chain.Transfer](abi.Outgoing, abi.Order{Amount: after})
+	}
+	return outgoing.Get(v.bank(), after)
+}
 
 func (c *Context) changePort(change func(bank *Context, port *Port)) {
 	bank, port := c.bank(), c.Port()

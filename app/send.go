@@ -6,6 +6,8 @@ import (
 	"unicode/utf8"
 
 	"harbor/chain"
+	"harbor/internal/sandbox/abi"
+	"harbor/internal/sandbox/guest"
 )
 
 // A Remittance is what a sender says of a transfer to another ledger.
@@ -34,6 +36,10 @@ func (r Remittance) Check() error {
 // Send takes funds from an account and starts them on their way to another ledger. They are either
 // delivered there or returned to from, exactly once. It returns the transfer's number on this ledger.
 func (c *Context) Send(from chain.Address, r Remittance) (number uint64, _ error) {
+	if guest.IsInside {
+		err := askToMove(abi.Send, abi.Order{From: from, To: r.To, Asset: r.Asset, Ledger: r.Ledger, Amount: r.Amount}, r.Memo)
+		return guest.Number(abi.SentNumber, abi.Order{}), err
+	}
 	port := c.Port()
 	switch err := r.Check(); {
 	case c.Rules < AssetRules:

@@ -19,7 +19,7 @@ func (s *Steps) Decode(operation AnyOperation, body []byte) (Step, error) {
 			return nil, err
 		}
 		kind.steps = append(kind.steps, step)
-	} else if err := kind.steps[kind.used].decode(body); err != nil {
+	} else if err := kind.steps[kind.used].Decode(body); err != nil {
 		return nil, err
 	}
 	kind.used++
@@ -34,6 +34,13 @@ func (s *Steps) kindOf(operation AnyOperation) *stepsOfKind {
 	}
 	s.kinds = append(s.kinds, stepsOfKind{operation: operation})
 	return &s.kinds[len(s.kinds)-1]
+}
+
+// ChargeDecoding makes a transaction pay for decoding and checking all its steps, before the first can fail.
+func ChargeDecoding(c *Context, steps []Step) {
+	for _, step := range steps {
+		c.charge(step.DecodingWork())
+	}
 }
 
 // Reset ends every step that Decode has returned.

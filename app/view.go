@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"harbor/chain"
+	"harbor/internal/sandbox/abi"
+	"harbor/internal/sandbox/guest"
 )
 
 // A Reader is ordered, read-only state. What it returns is valid until the next change.
@@ -86,11 +88,19 @@ type State interface{ view() *View }
 
 func (v *View) view() *View { return v }
 
-func (v *View) spend(size int) { v.Spend(uint64(1 + size/256)) }
+func (v *View) spend(size int) { v.charge(uint64(1 + size/256)) }
 
 // Spend charges for work that the state does not show, at about 1 for each microsecond of
 // computing, so that a block of such operations is as quick as any other.
 func (v *View) Spend(cost uint64) {
+	if guest.IsInside {
+		guest.Ask(abi.Spend, abi.Order{Amount: cost})
+		return
+	}
+	v.charge(cost)
+}
+
+func (v *View) charge(cost uint64) {
 	if v.meter.left < cost {
 		*v.meter = meter{overrun: true}
 		panic(errOverrun)

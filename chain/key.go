@@ -48,7 +48,12 @@ func (k PrivateKey) String() string { return "private key of " + k.Address().Str
 
 // Verify reports whether signature is k's on digest.
 func (k PublicKey) Verify(digest Hash, signature Signature) bool {
-	return ed25519.VerifyWithOptions(k[:], digest[:], signature[:], zip215)
+	return k.VerifyMessage(digest[:], signature)
+}
+
+// VerifyMessage is Verify for what others sign, which need not be a digest.
+func (k PublicKey) VerifyMessage(message []byte, signature Signature) bool {
+	return ed25519.VerifyWithOptions(k[:], message, signature[:], zip215)
 }
 
 // CheckStrong refuses a key that anyone could sign for, which ZIP-215 alone allows.

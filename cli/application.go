@@ -197,5 +197,5 @@ func (p *program) appCommand() *cobra.Command {
 			}
 		})
 	}
-	return console.Group("app", "See what a ledger's application can do", show)
+	return console.Group("app", "See what a ledger's application can do, or build one", show, p.appBuildCommand())
 }

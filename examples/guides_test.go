@@ -49,6 +49,7 @@ func follow(t *testing.T, commands []string, homePath string) string {
 func TestTheBuildersGuideLaunchesALedgerFromOutsideTheRepository(t *testing.T) {
 	output := follow(t, excerpts(t, "../docs/building.md", "(?s)```sh\n(.*?)```"), "auction/home")
 	require.Contains(t, output, `"bid": 40`)
+	require.Contains(t, output, "Built version 1 of auction as auction.wasm")
 	require.Contains(t, output, "bob holds 960 on bazaar")
 	require.Contains(t, output, "opened [vase] from alice")
 	require.Regexp(t, `(?s)harbor app show.*\nbid +\{"lot": string, "amount": uint64\}\n`, output)

@@ -7,6 +7,8 @@
 // Nodes must agree, so the kit runs each block many times, also on a state reloaded from a snapshot
 // and under another wall clock, and fails the test if two runs differ. It answers each query as a
 // client does, from a proof. There are no signatures and no fees.
+//
+// [NewModule] runs the same tests on the application's WebAssembly module, where computing is metered too.
 package apptest
 
 import (
@@ -45,6 +47,8 @@ type Ledger struct {
 	moment      app.Moment
 	// arriving is the transfer that the block under way takes, if any.
 	arriving *chain.Transfer
+	// fuel is nil unless the application runs as a module.
+	fuel fuelLog
 }
 
 // New starts a ledger on the application's newest version. Each prepare adds to its first state.
@@ -77,6 +81,8 @@ type Tx struct {
 type Result struct {
 	Events []chain.Event
 	Err    error
+	// Work is how much of its budget it used, which for a transaction is app.TxWork.
+	Work uint64
 }
 
 // Block runs transactions in one block, a second after the last. It returns their results and then,

@@ -39,10 +39,13 @@ func (l *Ledger) advance(span chain.Duration, txs []Tx) []Result {
 		defer draft.Discard()
 		others = append(others, l.run(draft, senders, txs))
 	}
-	for range rehearsals {
-		rehearse()
+	// A module has no way to differ from one run to the next.
+	if l.fuel == nil {
+		for range rehearsals {
+			rehearse()
+		}
+		underAnotherClock(l.t, rehearse)
 	}
-	underAnotherClock(l.t, rehearse)
 
 	l.tree = l.reloaded()
 	draft := l.tree.Draft()
@@ -73,8 +76,8 @@ func (l *Ledger) run(draft *state.Draft, senders []chain.Address, txs []Tx) outc
 	try := func(budget uint64, sender chain.Address, do func(*app.Context) error) {
 		c := run.Context(app.Namespace, l.moment)
 		c.Sender = sender
-		_, err := run.Try(budget, func() error { return do(c) })
-		results = append(results, Result{append([]chain.Event(nil), run.TakeEvents()...), err})
+		work, err := run.Try(budget, func() error { return do(c) })
+		results = append(results, Result{append([]chain.Event(nil), run.TakeEvents()...), err, work})
 	}
 	if l.arriving != nil {
 		results = append(results, l.runArrival(run))
@@ -98,6 +101,7 @@ func (l *Ledger) apply(c *app.Context, operations []chain.Operation) error {
 	if !c.HasAccount(c.Sender) {
 		return app.ErrInvalid.Because("a node would refuse a sender who has no account; list it in Funds, even with 0")
 	}
+	var steps []app.Step
 	for _, operation := range operations {
 		declared := l.application.Operation(operation.Kind)
 		if declared == nil {
@@ -116,6 +120,10 @@ func (l *Ledger) apply(c *app.Context, operations []chain.Operation) error {
 		if err != nil {
 			return app.ErrInvalid.Because("a node would refuse %q: %v", operation.Kind, err)
 		}
+		steps = append(steps, step)
+	}
+	app.ChargeDecoding(c, steps)
+	for _, step := range steps {
 		if err := step.Apply(c); err != nil {
 			return err
 		}

@@ -22,7 +22,8 @@ func Ask[Request, Answer any](l *Ledger, query *app.Query[Request, Answer], requ
 // over the node's proof alone. It fails the test if the two differ.
 func TryAsk[Request, Answer any](l *Ledger, query *app.Query[Request, Answer], request Request) (Answer, error) {
 	l.t.Helper()
-	if l.application.Query(query.Name()) != app.AnyQuery(query) {
+	listed := l.application.Query(query.Name())
+	if listed == nil || l.fuel == nil && listed != app.AnyQuery(query) {
 		l.t.Fatalf("query %s is not among the application's Queries", query.Name())
 	}
 	moment := l.moment
@@ -31,7 +32,7 @@ func TryAsk[Request, Answer any](l *Ledger, query *app.Query[Request, Answer], r
 	defer version.Release()
 
 	recorder := version.Record()
-	served, servedErr := query.AnswerJSON(app.NewView(recorder, app.Namespace, moment), l.toJSON(request))
+	served, servedErr := listed.AnswerJSON(app.NewView(recorder, app.Namespace, moment), l.toJSON(request))
 	proven, err := state.OpenProof(version.Root(), recorder.Proof())
 	if err != nil {
 		l.t.Fatalf("the proof of query %s cannot be read: %v", query.Name(), err)

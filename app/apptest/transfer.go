@@ -41,7 +41,7 @@ func (l *Ledger) runArrival(run *app.Run) (result Result) {
 	t := *l.arriving
 	run.Receive(run.Context(app.Namespace, l.moment), t, func(int64) error {
 		if reaction := l.application.Reaction(&t); reaction != nil {
-			_, result.Err = run.Try(app.ArrivalWork, func() error { return reaction(run.Context(app.Namespace, l.moment), t) })
+			result.Work, result.Err = run.Try(app.ArrivalWork, func() error { return reaction(run.Context(app.Namespace, l.moment), t) })
 		}
 		return result.Err
 	})

@@ -48,11 +48,11 @@ type Building struct {
 
 // Begin is Build without the end. It makes room for about so many transactions in all.
 func (m *Machine) Begin(offer Offer, expected int) (*Building, error) {
-	return m.begin(offer, expected, false)
+	return m.begin(m.rules, offer, expected, false)
 }
 
-func (m *Machine) begin(offer Offer, expected int, isCertified bool) (*Building, error) {
-	b := &Building{x: m.newExecution(offer.Time)}
+func (m *Machine) begin(rules Rules, offer Offer, expected int, isCertified bool) (*Building, error) {
+	b := &Building{x: m.newExecution(rules, offer.Time)}
 	b.x.isCertified = isCertified
 	if err := b.x.begin(offer.Leader, offer.Attendance, offer.movesFrom(m.head.Rules)); err != nil {
 		b.Discard()

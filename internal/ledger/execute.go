@@ -13,11 +13,21 @@ var ErrDiverged = errors.New("running the block gives another result than its he
 // Execute runs a whole block that follows the head. It checks no signature of a transaction or of
 // the attendance, so the block must have a certificate.
 func (m *Machine) Execute(block *chain.Block) (executed *Executed, err error) {
-	m.rules.Watch.withMoreStack(func() { executed, err = m.execute(block) })
-	return executed, err
+	m.rules.Watch.withMoreStack(func() { executed, err = m.execute(m.rules, block) })
+	if err == nil || m.rules.Application.Interpreted == nil || block.Header.Parent != m.head.Hash {
+		return executed, err
+	}
+	// A quorum has run the block, so the likeliest cause is that the module was miscompiled for this processor.
+	interpreted, failure := m.rules.Application.Interpreted()
+	if failure != nil {
+		return nil, errors.Join(err, failure)
+	}
+	rules := m.rules
+	rules.Application = interpreted
+	return m.execute(rules, block)
 }
 
-func (m *Machine) execute(block *chain.Block) (*Executed, error) {
+func (m *Machine) execute(rules Rules, block *chain.Block) (*Executed, error) {
 	if block.Header.Parent != m.head.Hash {
 		return nil, errors.New("the block does not follow the newest final one")
 	}
@@ -29,7 +39,7 @@ func (m *Machine) execute(block *chain.Block) (*Executed, error) {
 	if offer.Txs, err = chain.ParseTxs(m.head.Domain.Network, body.Txs); err != nil {
 		return nil, err
 	}
-	building, err := m.begin(offer, len(offer.Txs), true)
+	building, err := m.begin(rules, offer, len(offer.Txs), true)
 	if err != nil {
 		return nil, err
 	}

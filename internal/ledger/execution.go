@@ -44,6 +44,8 @@ func (e *Executed) Discard() { e.draft.Discard() }
 // An execution is a block on its way through the steps of a Building.
 type execution struct {
 	*Machine
+	// rules are the machine's, unless the block is being run again interpreted.
+	rules Rules
 	draft *state.Draft
 	run   *app.Run
 	role  *Block
@@ -73,12 +75,12 @@ type execution struct {
 	isCertified bool
 }
 
-func (m *Machine) newExecution(time chain.Time) *execution {
-	x := &execution{Machine: m, draft: m.tree.Draft(), room: m.head.Room}
+func (m *Machine) newExecution(rules Rules, time chain.Time) *execution {
+	x := &execution{Machine: m, rules: rules, draft: m.tree.Draft(), room: m.head.Room}
 	moment := app.Moment{Domain: m.head.Domain, Height: m.head.Height + 1, Time: time, Version: m.head.Terms.Version, Rules: m.head.Rules}
-	x.run = app.NewRun(x.draft).Serve(m.rules.Application)
+	x.run = app.NewRun(x.draft).Serve(rules.Application)
 	x.app = x.run.Context(app.Namespace, moment)
-	x.role = &Block{Context: x.run.Context(m.rules.Role.Namespace(), moment), Previous: &m.head.Outcome, execution: x}
+	x.role = &Block{Context: x.run.Context(rules.Role.Namespace(), moment), Previous: &m.head.Outcome, execution: x}
 	return x
 }
 
@@ -229,6 +231,7 @@ func (x *execution) feeAccount() chain.Address {
 
 func (x *execution) applySteps(tx decodedTx) error {
 	failure := x.runApplication(tx.Sender, app.TxWork, func(c *app.Context) error {
+		app.ChargeDecoding(c, tx.steps)
 		before := x.run.Growth()
 		for i, step := range tx.steps {
 			x.watched.begin(partApply, &tx.Operations[i].Kind)

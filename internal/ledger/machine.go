@@ -177,7 +177,7 @@ func (m *Machine) Commit(e *Executed) {
 
 // TryDelivery returns the error that a block of that time would meet in applying a delivery.
 func (m *Machine) TryDelivery(delivery *chain.Delivery, now chain.Time) error {
-	x := m.newExecution(max(now, m.head.Time+1))
+	x := m.newExecution(m.rules, max(now, m.head.Time+1))
 	defer x.draft.Discard()
 	return x.deliver(delivery)
 }

@@ -1,0 +1,62 @@
+package sandbox
+
+import (
+	"harbor/app"
+	"harbor/app/schema"
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/sandbox/abi"
+)
+
+// Observed returns the module as a further application, which tells observe of each call, on the caller's goroutine.
+func (m *Module) Observed(observe func(Usage)) *app.Application {
+	a, r := &app.Application{Name: m.manifest.Name, Version: m.manifest.Version}, &runner{m.program, observe}
+	for index, marks := range m.manifest.Operations {
+		a.Operations = append(a.Operations, newOperation(r, uint32(index), marks))
+	}
+	for index, described := range m.manifest.Queries {
+		a.Queries = append(a.Queries, &query{described, part{r, abi.Query, uint32(index), "query " + described.Name, app.QueryWork}})
+	}
+	for _, hook := range m.manifest.Hooks {
+		setHook(r, a, hook)
+	}
+	return a
+}
+
+func setHook(r *runner, a *app.Application, hook abi.Entry) {
+	reaction := func(name string) func(*app.Context, chain.Transfer) error {
+		p := &part{r, hook, 0, name, app.ArrivalWork}
+		return func(c *app.Context, t chain.Transfer) error { return p.change(c, codec.Encode(&t)) }
+	}
+	switch hook {
+	case abi.EveryBlock:
+		p := &part{r, hook, 0, "EveryBlock", app.QueryWork}
+		a.EveryBlock = func(c *app.Context) error { return p.change(c, nil) }
+	case abi.OnArrival:
+		a.OnArrival = reaction("OnArrival")
+	case abi.OnReturn:
+		a.OnReturn = reaction("OnReturn")
+	case abi.IsKeyless:
+		p := &part{r, hook, 0, "IsKeyless", app.TxWork}
+		a.IsKeyless = func(v *app.View, account chain.Address) bool {
+			answer, err := p.read(v, account[:])
+			if err != nil {
+				// A native one has no other way to fail either.
+				panic(err)
+			}
+			return len(answer) > 0
+		}
+	}
+}
+
+type query struct {
+	described schema.Query
+	part      part
+}
+
+func (q *query) Name() string           { return q.described.Name }
+func (q *query) Describe() schema.Query { return q.described }
+
+func (q *query) AnswerJSON(v *app.View, request []byte) ([]byte, error) {
+	return q.part.json(v, request)
+}

@@ -1,0 +1,106 @@
+// Package sandbox runs an application that is a WebAssembly module, and that nobody has to trust.
+//
+// Load turns a module into an ordinary *app.Application, whose every part calls into the module. A call can reach
+// only what app.Context offers. If it loops, recurses or allocates without end, it fails alike on every node. If
+// the node itself fails, the call panics with an app.Fault, and has no result.
+//
+// Package rewrite makes the code safe, vm runs it, abi is the interface between the two sides, and guest is the
+// module's side of that. Package toolchain builds a module.
+package sandbox
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/sandbox/abi"
+	"harbor/internal/sandbox/vm"
+	"harbor/internal/sandbox/wasm"
+)
+
+// Options change how a module is run, and never what it does.
+type Options struct {
+	vm.Options
+	// Log hears when a block has to be run again interpreted. By default it is slog's own.
+	Log *slog.Logger
+}
+
+// A Usage is what one call of a module has cost, its reads and writes included.
+type Usage struct {
+	// Part is such as `operation bid`.
+	Part string
+	// Fuel is at most Limit.
+	Fuel, Limit int64
+}
+
+// A Module is an application that is ready to run.
+type Module struct {
+	Application *app.Application
+	// Hash is the SHA-256 of the module's file.
+	Hash chain.Hash
+
+	code     []byte
+	options  Options
+	program  *vm.Program
+	manifest abi.Manifest
+
+	mutex       sync.Mutex
+	interpreted *Module
+}
+
+// Load checks and compiles a module, which takes some seconds, and keeps code. Limits of size do not bound that
+// time, so try a stranger's module in another process first.
+func Load(code []byte, options Options) (*Module, error) {
+	program, err := vm.Start(code, options.Options)
+	if err != nil {
+		return nil, err
+	}
+	m := &Module{Hash: sha256.Sum256(code), code: code, options: options, program: program}
+	if m.manifest, err = readManifest(program); err == nil {
+		m.Application = m.Observed(nil)
+		err = m.Application.Check()
+	}
+	if err != nil {
+		return nil, errors.Join(wasm.Refusal(fmt.Sprintf("its description is not valid: %.300v", err)), m.Close())
+	}
+	if !options.Interpret {
+		m.Application.Interpreted = m.interpret
+	}
+	return m, nil
+}
+
+// IsRefusal reports whether an error of Load is the module's fault, so that every node gives it.
+func IsRefusal(err error) bool {
+	_, is := errors.AsType[wasm.Refusal](err)
+	return is
+}
+
+func (m *Module) interpret() (_ *app.Application, err error) {
+	cmp.Or(m.options.Log, slog.Default()).Warn("running a block again in the interpreter, since the compiled module disagrees with its certificate",
+		"application", m.Application.Name, "module", m.Hash)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.interpreted == nil {
+		options := m.options
+		options.Interpret = true
+		if m.interpreted, err = Load(m.code, options); err != nil {
+			return nil, err
+		}
+	}
+	return m.interpreted.Application, nil
+}
+
+// Close frees the module, once no call is under way.
+func (m *Module) Close() (err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.interpreted != nil {
+		err = m.interpreted.Close()
+	}
+	return errors.Join(err, m.program.Close())
+}

@@ -1,0 +1,121 @@
+package vm
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/api"
+
+	"harbor/internal/sandbox/abi"
+	"harbor/internal/sandbox/rewrite"
+)
+
+// cardFuel is the price of a card, since one store can make the host restore a whole one.
+const cardFuel = 500
+
+// A Host answers a guest's calls.
+type Host interface {
+	// Serve takes from fuel what the call costs. The arguments are the guest's own memory, and valid only until
+	// it returns. A reply of nil is none. An error ends the guest's run, and a panic is a fault of the node.
+	Serve(call abi.Call, a, b, c []byte, fuel *int64) (reply []byte, _ error)
+}
+
+// A Request is one call of a guest.
+type Request struct {
+	Entry  abi.Entry
+	Index  uint32
+	Header abi.Header
+	// Input has at most MaxInputBytes.
+	Input []byte
+	Fuel  int64
+	Host  Host
+}
+
+// MaxInputBytes is what fits in a guest's inbox.
+const MaxInputBytes = abi.InboxBytes - abi.HeaderBytes
+
+// Run makes a call, and returns the fuel that is left. Its error is a *Trap or the host's own, and is the same on
+// every node. Whatever else goes wrong, such as a lack of memory, makes it panic with an app.Fault.
+func (p *Program) Run(r *Request) (fuel int64, err error) {
+	i := p.take()
+	defer p.release(i)
+	i.prepare(r.Fuel)
+	inbox := i.writable(uint64(p.image.inbox), uint64(abi.HeaderBytes+len(r.Input)))
+	copy(inbox[copy(inbox, abi.Bytes(&r.Header)):], r.Input)
+	i.host, i.arguments = r.Host, [...]uint64{uint64(r.Entry), uint64(r.Index), uint64(len(r.Input))}
+	if err = i.entry.CallWithStack(i, i.arguments[:]); err != nil {
+		err = i.explain(err)
+	}
+	if i.host = nil; i.fault != nil {
+		panic(i.fault)
+	}
+	if fuel = i.fuelLeft() - cardFuel*i.reset(); fuel < 0 && err == nil {
+		err = &Trap{IsOutOfFuel: true, Reason: outOfFuel}
+	}
+	return max(fuel, 0), err
+}
+
+// An instance is one copy of a guest, which serves one call at a time. It is also that call's context, which is
+// how an import finds it without a look-up.
+type instance struct {
+	context.Context
+	image                *image
+	guest                api.Module
+	entry                api.Function
+	cards, memory        []byte
+	variables            []api.MutableGlobal
+	fuel, reserve, stack api.MutableGlobal
+	isStarting           bool
+
+	// The rest belongs to one call.
+	host      Host
+	arguments [3]uint64
+	hostFuel  int64
+	clock     uint64
+	// printed is the start of what the guest has printed, and unfetched the reply that did not fit.
+	printed, unfetched []byte
+	// stop is why an import has ended the call, if the guest is to blame, and fault if it is not.
+	stop, fault error
+}
+
+func (p *Program) instantiate() (*instance, error) {
+	i := &instance{Context: context.Background(), image: &p.image}
+	all, err := mapMemory()
+	if err != nil {
+		return nil, fmt.Errorf("there is no memory for a module: %w", err)
+	}
+	config := wazero.NewModuleConfig().WithName("").WithStartFunctions()
+	if i.guest, err = p.runtime.InstantiateModule(all.offer(i.Context), p.compiled, config); err != nil {
+		all.Free()
+		return nil, err
+	}
+	i.entry = i.guest.ExportedFunction(callExport)
+	i.cards, i.memory = all.bytes[:rewrite.MemoryBytes>>rewrite.CardShift], all.bytes[rewrite.Base:]
+	global := func(name string) api.MutableGlobal { return i.guest.ExportedGlobal(name).(api.MutableGlobal) }
+	for _, name := range p.variables {
+		i.variables = append(i.variables, global(name))
+	}
+	i.fuel, i.reserve, i.stack = global(rewrite.Fuel), global(rewrite.Reserve), global(rewrite.Stack)
+	return i, nil
+}
+
+func (i *instance) prepare(fuel int64) {
+	// Most calls need no more, and so never yield.
+	first := min(fuel, rewrite.SliceFuel)
+	i.fuel.Set(uint64(first))
+	i.reserve.Set(uint64(fuel - first))
+	i.stack.Set(rewrite.StackRoom)
+	if i.clock, i.printed, i.unfetched, i.stop = clockOfCalls, i.printed[:0], nil, nil; i.isStarting {
+		i.clock = 0
+	}
+}
+
+func (i *instance) fuelLeft() int64 { return int64(i.fuel.Get() + i.reserve.Get()) }
+
+// charge is for an import, and ends the call if its fuel has run out.
+func (i *instance) charge(fuel int64) {
+	if i.fuel.Set(i.fuel.Get() - uint64(fuel)); i.fuelLeft() < 0 {
+		i.end(misuse(outOfFuel))
+	}
+}

@@ -1,0 +1,172 @@
+// Package vm runs a rewritten module on wazero.
+//
+// It runs the module's main function once, and keeps the memory and globals that this leaves as an image. Every
+// call starts from that image. So a call's result and its fuel depend only on the module, the input and the host's
+// replies, and never on which calls a node happened to make before.
+package vm
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/api"
+
+	"harbor/internal/sandbox/rewrite"
+	"harbor/internal/sandbox/wasm"
+)
+
+const (
+	startExport, callExport = "_start", "harbor_call"
+	// startFuel is for the module's main function. The auction's takes a twentieth of it.
+	startFuel = 1_000_000_000
+	// maxIdle bounds the instances that are kept between calls, of up to 32 MiB each.
+	maxIdle = 8
+)
+
+// Options change how fast a program runs, and never what it does.
+type Options struct {
+	// Interpret leaves out wazero's compiler. Calls are then about 25 times slower, but the program is ready
+	// in a third of the time. That is also what happens where wazero cannot compile. See journal/sandbox.md.
+	Interpret bool
+	// Cache, if set, is a folder that keeps compiled code between runs. Whoever can write there can run any code.
+	Cache string
+}
+
+// A Program is a module that is ready for calls, from any number of goroutines.
+type Program struct {
+	runtime   wazero.Runtime
+	cache     wazero.CompilationCache
+	compiled  wazero.CompiledModule
+	variables []string
+	image     image
+
+	mutex sync.Mutex
+	idle  []*instance
+}
+
+type image struct {
+	// memory leaves out the zeros at the end.
+	memory    []byte
+	variables []uint64
+	inbox     uint32
+}
+
+// Start rewrites and compiles a module, and runs its main function. If the module is at fault, the error is a wasm.Refusal.
+func Start(original []byte, options Options) (_ *Program, err error) {
+	module, err := rewrite.Rewrite(original)
+	if err != nil {
+		return nil, err
+	}
+	if err := wasm.Catch(func() { checkInterface(module) }); err != nil {
+		return nil, err
+	}
+	p := &Program{variables: module.Variables}
+	if err = p.compile(module, options); err == nil {
+		err = p.takeImage(module.DataEnd)
+	}
+	if err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+func checkInterface(module *rewrite.Module) {
+	start, starts := module.Exports[startExport]
+	wasm.Need(starts && start == wasm.Takes() && module.Exports[callExport] == wasm.Takes(wasm.I32, wasm.I32, wasm.I32),
+		"it is no Harbor application; build it with `harbor app build`")
+	checkImports(module.Imports)
+}
+
+func (p *Program) compile(module *rewrite.Module, options Options) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("wazero failed to compile the module: %v", cause)
+		}
+	}()
+	ctx, config := context.Background(), wazero.NewRuntimeConfig()
+	if options.Interpret {
+		config = wazero.NewRuntimeConfigInterpreter()
+	} else if options.Cache != "" {
+		if p.cache, err = wazero.NewCompilationCacheWithDir(options.Cache); err != nil {
+			return err
+		}
+		config = config.WithCompilationCache(p.cache)
+	}
+	p.runtime = wazero.NewRuntimeWithConfig(ctx, config.WithCoreFeatures(api.CoreFeaturesV2&^api.CoreFeatureSIMD).WithDebugInfoEnabled(false))
+	if p.compiled, err = p.runtime.CompileModule(ctx, module.Code); err != nil {
+		return fmt.Errorf("wazero failed to compile the module: %w", err)
+	}
+	return link(ctx, p.runtime, module.Imports)
+}
+
+func (p *Program) takeImage(dataEnd int) error {
+	first, err := p.instantiate()
+	if err != nil {
+		return err
+	}
+	first.isStarting = true
+	first.prepare(startFuel)
+	if _, err = first.guest.ExportedFunction(startExport).Call(first); first.isStarting {
+		if err == nil {
+			return wasm.Refusal("its main function does not call cli.Main")
+		}
+		if err = first.explain(err); first.fault != nil {
+			return first.fault
+		}
+		return wasm.Refusal("its main function does not reach cli.Main: " + err.Error())
+	}
+	written := (bytes.LastIndexByte(first.cards, 1)+1)<<rewrite.CardShift + rewrite.Overhang
+	p.image.memory = bytes.Clone(first.memory[:min(max(written, dataEnd), rewrite.MemoryBytes)])
+	for _, variable := range first.variables {
+		p.image.variables = append(p.image.variables, variable.Get())
+	}
+	clear(first.cards)
+	p.release(first)
+	return nil
+}
+
+func (p *Program) take() *instance {
+	p.mutex.Lock()
+	if last := len(p.idle) - 1; last >= 0 {
+		i := p.idle[last]
+		p.idle = p.idle[:last]
+		p.mutex.Unlock()
+		return i
+	}
+	p.mutex.Unlock()
+	i, err := p.instantiate()
+	if err != nil {
+		panic(fault{err})
+	}
+	copy(i.memory, p.image.memory)
+	i.reset()
+	return i
+}
+
+func (p *Program) release(i *instance) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.idle) < maxIdle && i.fault == nil {
+		p.idle = append(p.idle, i)
+	} else {
+		// Closing only frees memory.
+		_ = i.guest.Close(i)
+	}
+}
+
+// Close frees the program, once no call is under way. A later call is a fault of the node.
+func (p *Program) Close() (err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.idle = nil; p.runtime != nil {
+		err = p.runtime.Close(context.Background())
+	}
+	if p.cache != nil {
+		err = errors.Join(err, p.cache.Close(context.Background()))
+	}
+	return err
+}
