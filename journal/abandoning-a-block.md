@@ -34,4 +34,5 @@ So operators can act one by one, and a block that some leader still proposes is 
 
 - A block that was final is undone. A node that has saved it, and returns later, must have its data wiped.
 - A signer that has passed the lost height refuses, since it no longer knows its votes there. That happens if every survivor was more than a block behind. Then only `--forget`, or a takeover of a consumer, remains.
-- The stalled ledger was tested among engines in one process. On real processes only the command was run, on a healthy ledger.
+
+On four real validators, each node's newest block was cut from its log and `voted` deleted. The status named the block, and the ledger went on after the third operator's command.
