@@ -78,6 +78,7 @@ func (g *Gate) Admit(tx *chain.Tx) (pledge Pledge, err error) {
 		return Pledge{}, errQuarantined
 	}
 	runFor(tx, func() { pledge, err = g.admit(tx) })
+	g.version.Check()
 	return pledge, err
 }
 

@@ -85,7 +85,7 @@ func (x *execution) react(t chain.Transfer) error {
 	defer calls.release()
 	calls.begin(partArrival, nil)
 	c := x.run.Context(app.Namespace, x.role.Moment)
-	work, err := x.run.Try(app.ArrivalWork, func() error { return reaction(c, t) })
+	work, err := x.try(app.ArrivalWork, func() error { return reaction(c, t) })
 	x.arrivals.work += work
 	calls.report(err)
 	return err

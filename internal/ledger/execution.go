@@ -128,7 +128,7 @@ func (x *execution) deliver(delivery *chain.Delivery) error {
 	if len(x.body.Deliveries) == chain.MaxBlockDeliveries || x.deliveryBytes+size > chain.MaxBlockDeliveryBytes {
 		return errBlockFull
 	}
-	if _, err := x.run.Try(math.MaxUint64, func() error { return x.rules.Role.Deliver(x.role, delivery) }); err != nil {
+	if _, err := x.try(math.MaxUint64, func() error { return x.rules.Role.Deliver(x.role, delivery) }); err != nil {
 		return err
 	}
 	x.deliveryBytes += size
@@ -261,10 +261,18 @@ func (x *execution) runEveryBlock() string {
 	return app.FailureCode(failure)
 }
 
+// try undoes what fails, and turns a panic into a failure. A read that the disk has failed must not become one,
+// since other nodes would reach another result, so it stops the block.
+func (x *execution) try(budget uint64, do func() error) (work uint64, err error) {
+	work, err = x.run.Try(budget, do)
+	x.draft.Check()
+	return work, err
+}
+
 // runApplication restores the context afterwards, since a handler could have overwritten any of it.
 func (x *execution) runApplication(sender chain.Address, budget uint64, handler func(*app.Context) error) error {
 	x.app.Sender = sender
-	work, err := x.run.Try(budget, func() error { return handler(x.app) })
+	work, err := x.try(budget, func() error { return handler(x.app) })
 	*x.app = x.untouched
 	x.used.Work += work
 	return err

@@ -207,7 +207,7 @@ func (s *service) writeLastState(ctx context.Context, file *os.File, minHeight u
 		if need := exportRoom * head.Room.Size; uint64(disk.FreeBytes(filepath.Dir(file.Name()))) < need {
 			return refuse(connect.CodeResourceExhausted, "an export needs %d MiB of free disk on this node; ask another, or free some", need>>20+1)
 		}
-		return s.diskError(snapshot.Write(file, version, codec.Encode(header)))
+		return readState(version, func() error { return s.diskError(snapshot.Write(file, version, codec.Encode(header))) })
 	})
 	return header, err
 }

@@ -145,8 +145,17 @@ func (s *service) withState(ctx context.Context, minHeight uint64, slots workers
 		if err := checkHeight(head, minHeight); err != nil {
 			return err
 		}
-		return read(head, version)
+		return readState(version, func() error { return read(head, version) })
 	})
+}
+
+// readState sends the caller elsewhere if the disk has failed any of the reads, whatever read made of that.
+func readState(version *state.Version, read func() error) error {
+	err := version.Catch(read)
+	if version.Err() != nil {
+		return refuse(connect.CodeUnavailable, "this node cannot read its state from its disk; ask another")
+	}
+	return err
 }
 
 func checkHeight(head *ledger.Head, minHeight uint64) error {

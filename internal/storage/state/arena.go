@@ -33,7 +33,15 @@ func (r ref) index() uint32  { return uint32(r & maxRef) }
 type branch struct {
 	child [2]ref
 	at    position
+	// born is when anything below the branch was last loaded or written. It lies in what would be padding.
+	born stamp
 }
+
+// A stamp is the low bits of a generation's number.
+type stamp uint16
+
+// branchBytes is the memory of a branch with its hash.
+const branchBytes = int(unsafe.Sizeof(branch{}) + unsafe.Sizeof(chain.Hash{}))
 
 // set makes near the child on one side, and far the other. It stores field by field: a literal would
 // be put together on the stack and read back in wider pieces, for which the processor waits until
@@ -55,16 +63,21 @@ const (
 	blobNumber = 4
 )
 
-func (l leaf) isLarge() bool { return binary.LittleEndian.Uint16(l[1:]) == largeMark }
+func (l leaf) mark() uint16  { return binary.LittleEndian.Uint16(l[1:]) }
+func (l leaf) isLarge() bool { return l.mark() == largeMark }
 func (l leaf) keyEnd() int   { return leafHeader + int(l[0]) }
 func (l leaf) key() []byte   { return l[leafHeader:l.keyEnd():l.keyEnd()] }
 func (l leaf) blob() uint32  { return binary.LittleEndian.Uint32(l[l.keyEnd():]) }
 
 func (l leaf) size() int {
-	if l.isLarge() {
-		return l.keyEnd() + blobNumber
+	size := int(l.mark())
+	switch size {
+	case largeMark:
+		size = blobNumber
+	case stubMark:
+		size = stubBytes
 	}
-	return l.keyEnd() + int(binary.LittleEndian.Uint16(l[1:]))
+	return l.keyEnd() + size
 }
 
 func (l leaf) content() []byte {
@@ -76,6 +89,7 @@ func (l leaf) content() []byte {
 type blob struct {
 	value  []byte
 	digest chain.Hash
+	born   stamp
 }
 
 // Pages are small, so that a tree of a few entries takes 40 KB.
@@ -122,6 +136,24 @@ func (p *pages) value(l leaf) []byte {
 	return l.content()
 }
 
+// stubAt returns the leaf at node if it is a stub, and otherwise nil. The node may be none.
+func (p *pages) stubAt(node ref) leaf {
+	if node == none || !p.leaf(node).isStub() {
+		return nil
+	}
+	return p.leaf(node)
+}
+
+// leafBytes returns the memory of a leaf with its value.
+func (p *pages) leafBytes(node ref) int {
+	l := p.leaf(node)
+	size := int(unitsFor(l.size())) * leafUnit
+	if l.isLarge() {
+		size += len(p.value(l))
+	}
+	return size
+}
+
 // An arena hands out the places in its pages, and takes them back. It is the writer's alone.
 type arena struct {
 	pages
@@ -131,6 +163,21 @@ type arena struct {
 	// freeLeaves has one list for each size in units.
 	freeLeaves [maxLeafUnits + 1][]ref
 	freeBlobs  []uint32
+	// usedUnits and blobBytes add up the leaves and the large values that are not free.
+	usedUnits, blobBytes int
+	// now is what new nodes are stamped with.
+	now stamp
+}
+
+func (a *arena) usedBytes() int {
+	return (int(a.nextBranch)-len(a.freeBranches))*branchBytes + a.usedUnits*leafUnit + a.blobBytes
+}
+
+// empty frees every node of an arena that has never freed one, and keeps its first pages.
+func (a *arena) empty() {
+	clear(a.blobs)
+	a.leaves, a.blobs, a.slab = a.leaves[:min(len(a.leaves), 1)], a.blobs[:0], slab{}
+	a.nextBranch, a.nextUnit, a.usedUnits, a.blobBytes = 0, none+1, 0, 0
 }
 
 func pop[T any](list *[]T) (last T, ok bool) {
@@ -146,7 +193,9 @@ func unitsFor(size int) ref { return ref((size + leafUnit - 1) / leafUnit) }
 // newBranch stores a branch, whose hash is yet to be set.
 func (a *arena) newBranch(at position, left, right ref) ref {
 	node := a.placeBranch()
-	a.branch(node).set(at, 0, left, right)
+	b := a.branch(node)
+	b.set(at, 0, left, right)
+	b.born = a.now
 	return node
 }
 
@@ -155,7 +204,7 @@ func (a *arena) placeBranch() ref {
 		return node
 	}
 	// There are fewer branches than leaves, so the limit on leaves covers these too.
-	if a.nextBranch%pageBranches == 0 {
+	if int(a.nextBranch) == len(a.branches)*pageBranches {
 		a.branches = append(a.branches, newPage[[pageBranches]branch](&a.slab))
 		a.hashes = append(a.hashes, newPage[[pageBranches]chain.Hash](&a.slab))
 	}
@@ -177,12 +226,29 @@ func (a *arena) newLargeLeaf(key []byte, value blob) ref {
 		number = uint32(len(a.blobs))
 		a.blobs = append(a.blobs, blob{})
 	}
+	value.born, a.blobBytes = a.now, a.blobBytes+len(value.value)
 	a.blobs[number] = value
 	return a.placeLeaf(key, largeMark, binary.LittleEndian.AppendUint32(make([]byte, 0, blobNumber), number))
 }
 
 func (a *arena) placeLeaf(key []byte, length uint16, content []byte) ref {
-	units := unitsFor(leafHeader + len(key) + len(content))
+	node := a.placeUnits(unitsFor(leafHeader + len(key) + len(content)))
+	l := a.leaf(node)
+	l[0] = byte(len(key))
+	binary.LittleEndian.PutUint16(l[1:], length)
+	copy(l[leafHeader+copy(l[leafHeader:], key):], content)
+	return node
+}
+
+// copyLeaf stores a stub or a small entry, which is cut to its size.
+func (a *arena) copyLeaf(l leaf) ref {
+	node := a.placeUnits(unitsFor(len(l)))
+	copy(a.leaf(node), l)
+	return node
+}
+
+func (a *arena) placeUnits(units ref) ref {
+	a.usedUnits += int(units)
 	node, reused := pop(&a.freeLeaves[units])
 	if !reused {
 		if end := ref(len(a.leaves) * pageUnits); a.nextUnit+units > end {
@@ -195,10 +261,6 @@ func (a *arena) placeLeaf(key []byte, length uint16, content []byte) ref {
 		node = a.nextUnit
 		a.nextUnit += units
 	}
-	l := a.leaf(node)
-	l[0] = byte(len(key))
-	binary.LittleEndian.PutUint16(l[1:], length)
-	copy(l[leafHeader+copy(l[leafHeader:], key):], content)
 	return node
 }
 
@@ -206,9 +268,11 @@ func (a *arena) placeLeaf(key []byte, length uint16, content []byte) ref {
 func (a *arena) freeLeaf(node ref) {
 	l := a.leaf(node)
 	if l.isLarge() {
+		a.blobBytes -= len(a.value(l))
 		a.blobs[l.blob()] = blob{}
 		a.freeBlobs = append(a.freeBlobs, l.blob())
 	}
 	units := unitsFor(l.size())
+	a.usedUnits -= int(units)
 	a.freeLeaves[units] = append(a.freeLeaves[units], node)
 }

@@ -10,16 +10,21 @@ import (
 // searches nothing, and hashes each branch while it is still in the processor's cache.
 type Builder struct {
 	tree *Tree
-	// edge holds the branches that await their right child, from the root down.
-	edge []unfinished
-	// last is the newest leaf, which is in no branch yet.
-	last ref
+	sapling
 	// slots holds the entries of the tree's index, whose size is known only at the end.
 	slots []slot
 }
 
 // builtBetweenHashes is enough leaves to fill the rehasher's batches, and few enough for the cache.
 const builtBetweenHashes = 4096
+
+// A sapling is a trie that grows by leaves in order of key.
+type sapling struct {
+	// edge holds the branches that await their right child, from the root down.
+	edge []unfinished
+	// last is the newest leaf, which is in no branch yet.
+	last ref
+}
 
 type unfinished struct {
 	at   position
@@ -36,16 +41,11 @@ func (b *Builder) Add(key, value []byte) error {
 	if err := checkEntry(key, value); err != nil {
 		return err
 	}
-	if b.last != none {
-		previous := b.tree.arena.leaf(b.last).key()
-		if bytes.Compare(previous, key) >= 0 {
-			return errDisordered
-		}
-		fork := firstDifference(previous, key)
-		left := b.finish(fork)
-		b.edge = append(b.edge, unfinished{at: fork, left: left})
+	a := &b.tree.arena
+	if b.last != none && bytes.Compare(a.leaf(b.last).key(), key) >= 0 {
+		return errDisordered
 	}
-	b.last = b.tree.arena.newLeaf(key, value)
+	b.add(a, a.newLeaf(key, value))
 	if len(b.slots) == cap(b.slots) {
 		// Left to itself, append would grow a large slice by a quarter, and so copy it five times over.
 		b.slots = slices.Grow(b.slots, len(b.slots))
@@ -65,18 +65,27 @@ func (b *Builder) AddSpan(span Span, proof []byte) error { return span.entries(p
 // Tree returns what was built, and leaves the builder empty.
 func (b *Builder) Tree() *Tree {
 	tree := b.tree
-	tree.publish(tree.rehasher.rehash(&tree.arena, b.finish(0), nil))
+	tree.publish(tree.rehasher.rehash(&tree.arena, b.finish(&tree.arena, 0), nil), 0)
 	tree.leaves = indexOf(b.slots)
 	*b = *NewBuilder()
 	return tree
 }
 
+func (s *sapling) add(a *arena, leaf ref) {
+	if s.last != none {
+		fork := firstDifference(a.leaf(s.last).key(), a.leaf(leaf).key())
+		left := s.finish(a, fork)
+		s.edge = append(s.edge, unfinished{at: fork, left: left})
+	}
+	s.last = leaf
+}
+
 // finish completes the branches at or above a position, and returns the subtree that they make.
-func (b *Builder) finish(from position) ref {
-	node := b.last
-	for len(b.edge) > 0 && b.edge[len(b.edge)-1].at >= from {
-		branch, _ := pop(&b.edge)
-		node = b.tree.arena.newBranch(branch.at, branch.left, node) | staleFlag
+func (s *sapling) finish(a *arena, from position) ref {
+	node := s.last
+	for len(s.edge) > 0 && s.edge[len(s.edge)-1].at >= from {
+		branch, _ := pop(&s.edge)
+		node = a.newBranch(branch.at, branch.left, node) | staleFlag
 	}
 	return node
 }

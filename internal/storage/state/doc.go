@@ -1,4 +1,4 @@
-// Package state holds a ledger's state in memory, as a crit-bit Merkle trie.
+// Package state holds a ledger's state as a crit-bit Merkle trie.
 //
 // Every leaf is one entry. Every branch has two children and names the first bit in which the keys
 // below it differ, so the shape of the trie, and with it the root hash, depends on the content
@@ -16,6 +16,17 @@
 //
 // Nodes live in pages without pointers and refer to each other by number. The garbage collector has
 // nothing to scan, and a replaced node's place is used again once no Version can reach it.
+//
+// A tree that Open returns lies on disk, and the trie in memory is its cache:
+//
+//	stub.go        a leaf can stand for a subtree that is only on disk
+//	load.go        a draft replaces a stub with the path to a key
+//	evict.go       a draft replaces what has long been unused with stubs
+//	reader.go      everybody else looks through stubs, and changes nothing
+//	base.go        what a stub stands for is found, and checked against its hash
+//	packer.go      entries are cut into pages
+//	checkpoint.go  the pages take in the keys that were written
+//	failure.go     a read that fails stops its draft or version for good
 //
 // docs/storage.md specifies the hashes and the bytes of a proof.
 package state

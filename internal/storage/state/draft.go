@@ -12,8 +12,11 @@ import (
 // A Draft is the committed state, or another draft, with changes that nobody else sees. It ends with its
 // Commit, its Discard, its parent's Discard, or the Commit of a draft that it is not built on. After that
 // only Discard may be called. What it returns must not be changed, and is valid until its next change or
-// any Commit.
+// any Commit. A read or write that needs the disk, and cannot read it, panics with a ReadError.
 type Draft struct {
+	*fuse
+	// number is that of the generation which a commit would make.
+	number uint64
 	// tree is nil once the draft has ended.
 	tree *Tree
 	// parent is nil for a draft of the committed state.
@@ -35,8 +38,8 @@ type workspace struct {
 	// unlinked lists the changes that the trie is yet to take in. Of those, reshaping lists the ones
 	// that have added or deleted their key, perhaps more than once.
 	unlinked, reshaping []uint32
-	// made lists the branches that a discard leaves behind.
-	made []ref
+	// made and madeStubs list the branches and stubs that a discard leaves behind.
+	made, madeStubs []ref
 	// path is room for the branches above one leaf, and leaves for those that relink passes on.
 	path, leaves []ref
 }
@@ -47,10 +50,11 @@ const maxSpareChanges = 1 << 19
 
 func (w *workspace) reset() {
 	w.changes, w.unlinked, w.reshaping, w.made = w.changes[:0], w.unlinked[:0], w.reshaping[:0], w.made[:0]
+	w.madeStubs = w.madeStubs[:0]
 	w.changed.reset()
 }
 
-// A change is one key that a draft has written. Any of its leaves but the committed one is the
+// A change is one key that a draft has written, loaded or evicted. Any of its leaves but the committed one is the
 // draft's own, and is freed once the change names it no more.
 type change struct {
 	tag uint32
@@ -61,21 +65,34 @@ type change struct {
 	deleted           bool
 	// waiting says that the change is listed in unlinked.
 	waiting bool
+	// written says that the next checkpoint must save the key, and evicted that a stub now hides it.
+	written, evicted bool
 }
 
 func (d *Draft) open() *view {
 	if d.tree == nil {
 		panic("state: a draft is used after its end")
 	}
+	d.Check()
+	d.tree.arena.now = stamp(d.number)
 	return &d.view
+}
+
+// reader is for reads that must leave the draft's trie as it is.
+func (d *Draft) reader() reader {
+	if d.tree.paging == nil {
+		return reader{}
+	}
+	return reader{base: d.tree.paging.base, fuse: d.fuse}
 }
 
 // Draft starts a set of changes on top of this draft, which can then change no more. The new draft
 // outlives this one's Commit, and can be committed only after it.
 func (d *Draft) Draft() *Draft {
 	d.Root()
+	d.evict()
 	d.isSealed = true
-	return d.tree.draftOn(d, d.view.root)
+	return d.tree.draftOn(d, d.view.root, d.number+1)
 }
 
 // A place is where a draft has a key.
@@ -83,8 +100,9 @@ type place struct {
 	tag uint32
 	// change is the key's place in changes, counted from 1, or 0 if the draft has not written it.
 	change uint32
-	// leaf is none if the key has no entry.
-	leaf ref
+	// leaf is none if the key has no entry in memory.
+	leaf        ref
+	mayBeOnDisk bool
 }
 
 func (d *Draft) locate(key []byte) place {
@@ -95,32 +113,43 @@ func (d *Draft) locate(key []byte) place {
 				if layer != d {
 					number = 0
 				}
-				if c.deleted {
-					return place{tag, number, none}
+				if c.deleted || c.evicted {
+					return place{tag, number, none, c.evicted}
 				}
-				return place{tag, number, c.newest}
+				return place{tag, number, c.newest, false}
 			}
 		}
 	}
 	for node := range d.tree.leaves.candidates(tag) {
 		if bytes.Equal(v.leaf(ref(node)).key(), key) {
-			return place{tag, 0, ref(node)}
+			return place{tag: tag, leaf: ref(node)}
 		}
 	}
-	return place{tag: tag}
+	return place{tag: tag, mayBeOnDisk: d.tree.paging != nil}
 }
 
 func (d *Draft) locateToWrite(key []byte) place {
 	if d.isSealed {
 		panic("state: a draft is changed after another was built on it")
 	}
-	return d.locate(key)
+	at := d.locate(key)
+	if at.mayBeOnDisk {
+		return d.locateOnDisk(key)
+	}
+	return at
 }
 
 // Get returns the value at key.
 func (d *Draft) Get(key []byte) (value []byte, found bool) {
-	if node := d.locate(key).leaf; node != none {
-		return d.view.value(d.view.leaf(node)), true
+	at := d.locate(key)
+	if at.mayBeOnDisk {
+		if d.isSealed {
+			return d.reader().get(&d.view, key)
+		}
+		at = d.locateOnDisk(key)
+	}
+	if at.leaf != none {
+		return d.view.value(d.view.leaf(at.leaf)), true
 	}
 	return nil, false
 }
@@ -128,19 +157,22 @@ func (d *Draft) Get(key []byte) (value []byte, found bool) {
 // Seek returns the first entry whose key starts with prefix and is not before from.
 func (d *Draft) Seek(prefix, from []byte) (key, value []byte, found bool) {
 	v := d.open()
+	if d.isSealed {
+		return d.reader().seek(v, prefix, from)
+	}
 	d.reshape()
-	if key, _, found = v.entry(v.seek(prefix, from)); !found {
+	if key, _, found = v.entry(d.seekOnDisk(prefix, from)); !found {
 		return nil, nil, false
 	}
 	// The trie now has the right keys, but a value may be newer than its leaf.
-	leaf := v.leaf(d.locate(key).leaf)
+	leaf := v.leaf(d.locateToWrite(key).leaf)
 	return leaf.key(), v.value(leaf), true
 }
 
 // Entries yields every entry in order of key. The draft must not change meanwhile.
 func (d *Draft) Entries(yield func(key, value []byte) bool) {
 	d.Root()
-	d.view.walk(d.view.root, yield)
+	d.reader().entries(&d.view, yield)
 }
 
 // Set stores a copy of an entry, and appends the value that the key had, if any, to old. It panics
@@ -181,19 +213,24 @@ func (d *Draft) Delete(key, old []byte) (previous []byte, existed bool) {
 // write returns the change of a key that is about to be written, and lists it for the trie.
 func (d *Draft) write(at place, reshapes bool) *change {
 	if at.change == 0 {
-		d.changes = append(d.changes, change{tag: at.tag, newest: at.leaf, linked: at.leaf, committed: at.leaf})
-		at.change = uint32(len(d.changes))
-		d.changed.replace(at.tag, 0, at.change)
+		at.change = d.addChange(change{tag: at.tag, newest: at.leaf, linked: at.leaf, committed: at.leaf})
 	}
 	number := at.change - 1
 	c := &d.changes[number]
-	if !c.waiting {
+	if c.written = true; !c.waiting {
 		c.waiting, d.unlinked = true, append(d.unlinked, number)
 	}
 	if reshapes {
 		d.reshaping = append(d.reshaping, number)
 	}
 	return c
+}
+
+// addChange lists a key's first change, and returns its place counted from 1.
+func (d *Draft) addChange(c change) uint32 {
+	d.changes = append(d.changes, c)
+	d.changed.replace(c.tag, 0, uint32(len(d.changes)))
+	return uint32(len(d.changes))
 }
 
 // release frees a leaf that a change named, unless it still does.
@@ -217,7 +254,11 @@ func (d *Draft) Commit() {
 		panic("state: a draft is committed before its parent")
 	}
 	d.Root()
+	d.evict()
 	t := d.tree
+	if t.paging != nil {
+		t.paging.noteCommit(d)
+	}
 	for i := range d.changes {
 		c := &d.changes[i]
 		if c.committed != none && c.committed != c.linked {
@@ -227,7 +268,7 @@ func (d *Draft) Commit() {
 	}
 	t.current.replaced, t.unindexed = d.replaced, d.workspace
 	t.past = append(t.past, t.current)
-	t.publish(d.view.root)
+	t.publish(d.view.root, d.number)
 	if len(d.changes) > maxSpareChanges {
 		t.indexLastCommit()
 		t.rehasher = rehasher{}
@@ -244,15 +285,22 @@ func (d *Draft) Commit() {
 
 // Discard drops the draft's changes, and the drafts that are built on it. It does nothing to a draft that has ended.
 func (d *Draft) Discard() {
-	t := d.tree
-	if t == nil {
-		return
+	if d.tree != nil {
+		d.discard()
+		d.checkKnown()
 	}
+}
+
+func (d *Draft) discard() {
+	t := d.tree
 	t.discardDraftsOn(d)
 	for i := range d.changes {
 		c := &d.changes[i]
 		d.forget(c, &c.newest)
 		d.forget(c, &c.linked)
+	}
+	for _, stub := range d.madeStubs {
+		t.arena.freeLeaf(stub)
 	}
 	t.arena.freeBranches = append(t.arena.freeBranches, d.made...)
 	t.spareNodes = d.replaced.emptied()
@@ -269,7 +317,7 @@ func (d *Draft) forget(c *change, field *ref) {
 
 func (d *Draft) end() {
 	d.tree.drafts = slices.DeleteFunc(d.tree.drafts, func(other *Draft) bool { return other == d })
-	*d = Draft{}
+	*d = Draft{fuse: d.fuse}
 }
 
 func checkEntry(key, value []byte) error {

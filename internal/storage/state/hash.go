@@ -70,6 +70,9 @@ func (p *pages) hashOf(node ref) chain.Hash {
 	if node == none {
 		return emptyRoot
 	}
+	if stub := p.stubAt(node); stub != nil {
+		return stub.stubHash()
+	}
 	return hashEntry(p.hashedParts(p.leaf(node)))
 }
 

@@ -71,8 +71,26 @@ func (h history) change(draft *state.Draft, want model, times int) {
 // The blocks are large enough to fill batches and to grow the indexes. Each is hashed in parts, has a
 // rival that comes and goes, and may be given up, while readers check earlier states and their proofs.
 func TestLongHistoriesMatchTheModelWhileOthersRead(t *testing.T) {
+	t.Run("in memory", func(t *testing.T) {
+		tree := state.New()
+		committed := runHistory(t, tree)
+		leaves, branches := tree.NodesInUse()
+		require.Equal(t, []int{len(committed), len(committed) - 1}, []int{leaves, branches})
+	})
+	t.Run("on disk", func(t *testing.T) {
+		fs := model{}.saved(t, smallPageBytes)
+		tree := open(t, fs, state.Limits{CacheBytes: 50_000, DeltaBytes: 10_000}, smallPageBytes)
+		committed := runHistory(t, tree)
+		require.NoError(t, save(tree, ""))
+		onDisk, _, err := readBack(fs, state.Limits{})
+		require.NoError(t, err)
+		require.Equal(t, committed, onDisk)
+	})
+}
+
+func runHistory(t *testing.T, tree *state.Tree) model {
 	h := history{t, rand.New(rand.NewPCG(1, 2)), keysThatShareTags(4)}
-	tree, committed := state.New(), model{}
+	committed := model{}
 	var readers sync.WaitGroup
 	for block := range 24 {
 		draft, want := tree.Draft(), maps.Clone(committed)
@@ -98,11 +116,13 @@ func TestLongHistoriesMatchTheModelWhileOthersRead(t *testing.T) {
 			committed = want
 		}
 		require.Equal(t, committed.root(), tree.Root())
+		if checkpoint, err := tree.Checkpoint(); err == nil {
+			readers.Go(func() { assert.NoError(t, checkpoint.Write(nil)) })
+		}
 	}
 	readers.Wait()
-	tree.Draft().Discard()
-	leaves, branches := tree.NodesInUse()
-	require.Equal(t, []int{len(committed), len(committed) - 1}, []int{leaves, branches}, "nodes leaked or were freed twice")
+	requireNoLeak(t, tree)
+	return committed
 }
 
 func TestALargeBuiltTreeHasTheModelsRootAndFindsEveryKey(t *testing.T) {

@@ -47,10 +47,16 @@ func (v *view) match(key []byte, nearest ref) lookup {
 	return lookup{nearest: nearest, next: nearest, found: true}
 }
 
-func (v *view) seek(prefix, from []byte) lookup {
+// startOf returns the lowest key that a seek may find.
+func startOf(prefix, from []byte) []byte {
 	if bytes.Compare(from, prefix) < 0 {
-		from = prefix
+		return prefix
 	}
+	return from
+}
+
+func (v *view) seek(prefix, from []byte) lookup {
+	from = startOf(prefix, from)
 	l := v.get(from)
 	if !l.found && l.nearest != none {
 		l.next = v.successor(from, firstDifference(from, v.leaf(l.nearest).key()))
@@ -59,7 +65,8 @@ func (v *view) seek(prefix, from []byte) lookup {
 	return l
 }
 
-// successor returns the first leaf after an absent key, which parts from the trie at fork.
+// successor returns the first leaf after an absent key, which parts from the trie at fork. With the
+// fork wholeKey, it returns the first after the leaf that the key leads to.
 func (v *view) successor(key []byte, fork position) ref {
 	node, after := v.root, none
 	for node.isBranch() && v.branch(node).at < fork {
@@ -71,21 +78,17 @@ func (v *view) successor(key []byte, fork position) ref {
 		node = branch.child[side]
 	}
 	// The keys under node agree at fork, so all of them are after key or all before.
-	if fork.side(key) == 0 {
+	if fork != wholeKey && fork.side(key) == 0 {
 		after = node
 	}
-	for after.isBranch() {
-		after = v.branch(after).child[0]
-	}
-	return after
+	return v.leftmost(after)
 }
 
-// walk yields the entries below a node in order of key, and reports whether more are wanted.
-func (v *view) walk(node ref, yield func(key, value []byte) bool) bool {
-	if node.isBranch() {
-		return v.walk(v.branch(node).child[0], yield) && v.walk(v.branch(node).child[1], yield)
+func (p *pages) leftmost(node ref) ref {
+	for node.isBranch() {
+		node = p.branch(node).child[0]
 	}
-	return node == none || yield(v.leaf(node).key(), v.value(v.leaf(node)))
+	return node
 }
 
 // entry returns what Seek returns for a lookup.

@@ -13,13 +13,12 @@ func Narrow(root chain.Hash, proof []byte, read func(app.Reader)) ([]byte, error
 	}
 	p.reached = reach{}
 	read(p)
-	delete(p.reached, p.pruned)
-	return p.appendNarrowed(nil, &proofReader{rest: proof}, p.view.root, p.reached.inOrder(&p.view)), nil
+	return p.appendNarrowed(nil, &proofReader{rest: proof}, p.view.root, p.reached.inOrder()), nil
 }
 
 // appendNarrowed follows the proof's bytes beside its tree, which has kept no hashes.
-func (p *Partial) appendNarrowed(out []byte, r *proofReader, node ref, leaves []ref) []byte {
-	if len(leaves) == 0 {
+func (p *Partial) appendNarrowed(out []byte, r *proofReader, node ref, keys [][]byte) []byte {
+	if len(keys) == 0 {
 		hash, _ := r.hashSubtree(0)
 		return append(append(out, tagPruned), hash[:]...)
 	}
@@ -28,10 +27,10 @@ func (p *Partial) appendNarrowed(out []byte, r *proofReader, node ref, leaves []
 	case tagWithheld:
 		return append(out, start[:len(start)-len(r.rest)]...)
 	case tagEntry:
-		return p.view.appendLeaf(out, node, p.reached[node])
+		return p.view.appendLeaf(out, node, p.reached[string(r.key)])
 	}
 	branch := p.view.branch(node)
-	left, right := p.view.divide(branch.at, leaves)
+	left, right := divide(branch.at, keys)
 	out = p.appendNarrowed(appendBranch(out, branch.at), r, branch.child[0], left)
 	return p.appendNarrowed(out, r, branch.child[1], right)
 }

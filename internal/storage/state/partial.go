@@ -64,15 +64,21 @@ func (p *Partial) Seek(prefix, from []byte) (key, value []byte, found bool) {
 // covered passes on an answer only if the lookup met nothing that is left out. It then took the
 // very steps that it takes in the whole tree.
 func (p *Partial) covered(l lookup) (key, value []byte, found bool) {
-	if p.reached != nil {
-		p.reached.add(l)
-	}
+	p.reached.add(&p.view, lookup{p.shown(l.nearest), p.shown(l.next), l.found})
 	key, value, found = p.view.entry(l)
 	if l.nearest == p.pruned || l.next == p.pruned || found && value == nil {
 		p.err = ErrNotCovered
 		return nil, nil, false
 	}
 	return key, value, found
+}
+
+// shown returns a leaf, or none if it is left out.
+func (p *Partial) shown(node ref) ref {
+	if node == p.pruned {
+		return none
+	}
+	return node
 }
 
 // Err returns ErrNotCovered if any read so far went beyond the proof.

@@ -20,7 +20,8 @@ func count(condition bool) int {
 	return 0
 }
 
-// Prefetch brings the entries of some keys into the processor's cache. It changes no result.
+// Prefetch brings the entries of some keys into the processor's cache, and reads those that are only
+// on disk side by side. It changes no result.
 func (d *Draft) Prefetch(keys [][]byte) {
 	v, committed := d.open(), &d.tree.leaves
 	var tags [batchWidth]uint32
@@ -41,6 +42,9 @@ func (d *Draft) Prefetch(keys [][]byte) {
 			}
 		}
 		v.prefetchLeaves(leaves)
+	}
+	if d.tree.paging != nil && !d.isSealed {
+		d.fetch(slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return !d.locate(key).mayBeOnDisk }))
 	}
 }
 

@@ -39,16 +39,23 @@ func appendBranch(out []byte, at position) []byte {
 	return binary.BigEndian.AppendUint16(append(out, tagBranch), uint16(at))
 }
 
-// appendLeaf withholds a large value unless it is needed.
+// appendLeaf withholds a large value unless it is needed. The leaf may be the stub of one that is not.
 func (p *pages) appendLeaf(out []byte, node ref, needed bool) []byte {
 	leaf := p.leaf(node)
 	key := leaf.key()
-	if leaf.isLarge() && !needed {
-		return append(append(append(out, tagWithheld, byte(len(key))), key...), p.blobs[leaf.blob()].digest[:]...)
+	switch {
+	case leaf.isStub():
+		return appendWithheld(out, key, leaf.digest())
+	case leaf.isLarge() && !needed:
+		return appendWithheld(out, key, &p.blobs[leaf.blob()].digest)
 	}
 	value := p.value(leaf)
 	out = append(append(out, tagEntry, byte(len(key))), key...)
 	return append(binary.AppendUvarint(out, uint64(len(value))), value...)
+}
+
+func appendWithheld(out, key []byte, digest *chain.Hash) []byte {
+	return append(append(append(out, tagWithheld, byte(len(key))), key...), digest[:]...)
 }
 
 // A proofReader reads a proof one node at a time. Its slices point into the proof.

@@ -115,6 +115,7 @@ func (r *rehasher) descend(a *arena, from, to int) {
 		near := r.enter(a, *source.slot(side), first, first+parted)
 		far := r.enter(a, *source.slot(1 - side), first+parted, end)
 		r.visits[i].set(at, side, near, far)
+		r.visits[i].born = a.now
 	}
 }
 
@@ -177,7 +178,12 @@ func (r *rehasher) hash(p *pages, batch []visit) {
 func (r *rehasher) hashLeaves(p *pages, leaves *children, total int) {
 	short := 0
 	for i, node := range leaves.nodes[:total] {
-		kind, key, content := p.hashedParts(p.leaf(node))
+		l := p.leaf(node)
+		if l.isStub() {
+			*r.childHash(leaves.places[i]) = l.stubHash()
+			continue
+		}
+		kind, key, content := p.hashedParts(l)
 		size := entryInputHead + len(key) + len(content)
 		if size > shorthash.MaxBytes {
 			*r.childHash(leaves.places[i]) = hashEntry(kind, key, content)

@@ -17,7 +17,7 @@ type Span struct{ First, Next []byte }
 // depend on the content alone. There is always at least one span.
 func (v *Version) Spans(size int) iter.Seq2[Span, []byte] {
 	return func(yield func(Span, []byte) bool) {
-		c := cutter{view: &v.held().view, size: size}
+		c := cutter{view: &v.held().view, reader: v.reader(nil), size: size}
 		for {
 			c.span, c.proof, c.full = Span{First: c.span.Next}, c.proof[:0], false
 			if c.view.root != none {
@@ -32,11 +32,12 @@ func (v *Version) Spans(size int) iter.Seq2[Span, []byte] {
 
 // A cutter writes the proof of one span: its entries, then the leaf of Next, and all else pruned.
 type cutter struct {
-	view  *view
-	size  int
-	span  Span
-	proof []byte
-	full  bool
+	view   *view
+	reader reader
+	size   int
+	span   Span
+	proof  []byte
+	full   bool
 	// The lists in which prefetch gathers nodes.
 	branches, leaves []ref
 }
@@ -60,12 +61,23 @@ func (c *cutter) cut(node ref, fetched int, atEdge bool) {
 		}
 		c.cut(branch.child[0], fetched-1, atEdge)
 		c.cut(branch.child[1], fetched-1, false)
+	case c.view.leaf(node).isSubtree() || c.view.leaf(node).isStub() && !c.full:
+		c.cutBelow(c.view.leaf(node), atEdge)
 	case c.full:
-		c.proof, c.span.Next = c.view.appendLeaf(c.proof, node, false), c.view.leaf(node).key()
+		c.proof, c.span.Next = c.view.appendLeaf(c.proof, node, false), bytes.Clone(c.view.leaf(node).key())
 	default:
 		c.proof = c.view.appendLeaf(c.proof, node, true)
 		c.full = len(c.proof) >= c.size
 	}
+}
+
+func (c *cutter) cutBelow(stub leaf, atEdge bool) {
+	outer := c.view
+	c.reader.below(stub, func(inner *view) {
+		c.view = inner
+		c.cut(inner.root, int(endPosition), atEdge)
+	})
+	c.view = outer
 }
 
 // A subtree of about 2^smallLevels leaves is fetched whole, but never more than mostFetched branches.

@@ -24,9 +24,29 @@ func (l *layer) isBuiltOn(base *layer) bool {
 }
 
 func TestDraftsOfDraftsMatchTheirModels(t *testing.T) {
+	t.Run("in memory", func(t *testing.T) { checkStacks(t, false) })
+	t.Run("on disk", func(t *testing.T) { checkStacks(t, true) })
+}
+
+func checkStacks(t *testing.T, isOnDisk bool) {
 	rapid.Check(t, func(t *rapid.T) {
 		committed := &layer{want: anyModels.Draw(t, "first")}
 		tree := committed.want.tree()
+		if isOnDisk {
+			pageBytes := anyPageBytes.Draw(t, "page")
+			tree = open(t, committed.want.saved(t, pageBytes), anyLimits.Draw(t, "limits"), pageBytes)
+		}
+		// One turn begins a checkpoint and a later one writes it, as on another goroutine.
+		var begun *state.Checkpoint
+		checkpoint := func(t *rapid.T) {
+			var err error
+			if begun != nil {
+				begun, err = nil, begun.Write(nil)
+			} else if isOnDisk {
+				begun, err = tree.Checkpoint()
+			}
+			require.NoError(t, err)
+		}
 		pinned, pinnedWant := tree.Pin(), committed.want
 		var open []*layer
 		pick := func(t *rapid.T, unfit func(*layer) bool) *layer {
@@ -71,6 +91,7 @@ func TestDraftsOfDraftsMatchTheirModels(t *testing.T) {
 				committed.draft.Commit()
 				open = slices.DeleteFunc(open, func(l *layer) bool { return !l.isBuiltOn(committed) })
 			},
+			"checkpoint": checkpoint,
 			"pin": func(*rapid.T) {
 				pinned.Release()
 				pinned, pinnedWant = tree.Pin(), committed.want
@@ -80,6 +101,10 @@ func TestDraftsOfDraftsMatchTheirModels(t *testing.T) {
 				pinnedWant.requireEqual(t, pinned)
 				for _, l := range open {
 					// Reading links a draft's changes, so some are left unread.
+					if rapid.Bool().Draw(t, "get") {
+						q := query{from: anyKeys.Draw(t, "key")}
+						require.Equal(t, l.want.answer(q), q.ask(l.draft))
+					}
 					if rapid.Bool().Draw(t, "read") {
 						l.want.requireEqual(t, l.draft)
 					}
@@ -87,10 +112,14 @@ func TestDraftsOfDraftsMatchTheirModels(t *testing.T) {
 			},
 		})
 		pinned.Release()
+		if begun != nil {
+			checkpoint(t)
+		}
 		tree.Draft().Commit()
-		committed.want.requireEqual(t, tree.Draft())
-		leaves, branches := tree.NodesInUse()
-		require.Equal(t, []int{len(committed.want), max(0, len(committed.want)-1)}, []int{leaves, branches}, "nodes leaked or were freed twice")
+		last := tree.Draft()
+		committed.want.requireEqual(t, last)
+		last.Discard()
+		requireNoLeak(t, tree)
 	})
 }
 

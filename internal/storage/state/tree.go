@@ -12,6 +12,8 @@ import (
 // methods of all its drafts, belong to one goroutine at a time: the writer.
 type Tree struct {
 	arena arena
+	// paging is nil for a tree that is in memory alone.
+	paging *paging
 	// leaves finds the committed leaf of a key without a walk, once unindexed has been entered. So a
 	// commit does not wait for it.
 	leaves    index
@@ -32,6 +34,10 @@ type Tree struct {
 // A generation is the state after one commit.
 type generation struct {
 	view
+	// number counts the commits since the tree was made or opened.
+	number uint64
+	// base holds what the stubs stand for.
+	base *base
 	hash chain.Hash
 	pins atomic.Int32
 	// replaced lists the nodes that this generation has and the next has not.
@@ -45,7 +51,7 @@ func (n nodes) emptied() nodes { return nodes{n.branches[:0], n.leaves[:0]} }
 // New returns an empty tree.
 func New() *Tree {
 	t := new(Tree)
-	t.publish(none)
+	t.publish(none, 0)
 	return t
 }
 
@@ -57,12 +63,12 @@ func (t *Tree) Root() chain.Hash {
 }
 
 // Draft starts a set of changes to the committed state. Several may be open at once.
-func (t *Tree) Draft() *Draft { return t.draftOn(nil, t.current.root) }
+func (t *Tree) Draft() *Draft { return t.draftOn(nil, t.current.root, t.current.number+1) }
 
-func (t *Tree) draftOn(parent *Draft, root ref) *Draft {
+func (t *Tree) draftOn(parent *Draft, root ref, number uint64) *Draft {
 	t.indexLastCommit()
 	t.reclaim()
-	d := &Draft{tree: t, parent: parent, view: view{&t.arena.pages, root}, workspace: t.spareWork, replaced: t.spareNodes}
+	d := &Draft{tree: t, parent: parent, number: number, fuse: new(fuse), view: view{&t.arena.pages, root}, workspace: t.spareWork, replaced: t.spareNodes}
 	if d.workspace == nil {
 		d.workspace = new(workspace)
 	}
@@ -74,7 +80,7 @@ func (t *Tree) discardDraftsOn(parent *Draft) {
 	// A draft is listed after its parent, so a discard leaves all earlier ones in their places.
 	for i := len(t.drafts) - 1; i >= 0; i-- {
 		if t.drafts[i].parent == parent {
-			t.drafts[i].Discard()
+			t.drafts[i].discard()
 		}
 	}
 }
@@ -111,9 +117,12 @@ func (t *Tree) Pin() *Version {
 	return t.current.pin()
 }
 
-func (t *Tree) publish(root ref) {
+func (t *Tree) publish(root ref, number uint64) {
 	frozen := t.arena.pages
-	next := &generation{view: view{&frozen, root}, hash: frozen.hashOf(root)}
+	next := &generation{view: view{&frozen, root}, number: number, hash: frozen.hashOf(root)}
+	if t.paging != nil {
+		next.base = t.paging.base
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.current = next
@@ -134,6 +143,14 @@ func (t *Tree) reclaim() {
 		t.spareNodes = replaced.emptied()
 	}
 	t.past = slices.Delete(t.past, 0, done)
+	if p := t.paging; p != nil {
+		oldest := t.current
+		if len(t.past) > 0 {
+			oldest = t.past[0]
+		}
+		p.takeUpCheckpoint()
+		p.closeBefore(oldest.base)
+	}
 }
 
 func (g *generation) pin() *Version {
@@ -142,8 +159,10 @@ func (g *generation) pin() *Version {
 }
 
 // A Version is a committed state that never changes. Any number of goroutines may read it while
-// commits go on. What it returns must not be changed, and is valid until Release.
+// commits go on. What it returns must not be changed, and is valid until Release. A read that
+// fails panics with a ReadError.
 type Version struct {
+	fuse
 	generation *generation
 	released   atomic.Bool
 }
@@ -152,25 +171,25 @@ func (v *Version) held() *generation {
 	if v.released.Load() {
 		panic("state: a version is used after its release")
 	}
+	v.Check()
 	return v.generation
 }
 
+func (v *Version) reader(reached reach) reader { return reader{v.generation.base, &v.fuse, reached} }
+
 // Get returns the value at key.
 func (v *Version) Get(key []byte) (value []byte, found bool) {
-	g := v.held()
-	return valueOf(g.entry(g.get(key)))
+	return v.reader(nil).get(&v.held().view, key)
 }
 
 // Seek returns the first entry whose key starts with prefix and is not before from.
 func (v *Version) Seek(prefix, from []byte) (key, value []byte, found bool) {
-	g := v.held()
-	return g.entry(g.seek(prefix, from))
+	return v.reader(nil).seek(&v.held().view, prefix, from)
 }
 
 // Entries yields every entry in order of key.
 func (v *Version) Entries(yield func(key, value []byte) bool) {
-	g := v.held()
-	g.walk(g.root, yield)
+	v.reader(nil).entries(&v.held().view, yield)
 }
 
 // Root returns the hash of the state.
@@ -184,5 +203,6 @@ func (v *Version) Pin() *Version { return v.held().pin() }
 func (v *Version) Release() {
 	if !v.released.Swap(true) {
 		v.generation.pins.Add(-1)
+		v.checkKnown()
 	}
 }

@@ -1,0 +1,149 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+)
+
+// A load brings what a stub stands for into a draft. To the draft that is one more change, which happens
+// to leave the root as it was. So no committed node changes, and a discard undoes it.
+type load struct {
+	stub ref
+	// keys are those that are wanted. Without any, all the entries of the stub's page are.
+	keys  [][]byte
+	found run
+}
+
+// loadsAtOnce bounds the memory of loads that are under way.
+const loadsAtOnce = 256
+
+// fetch makes sure that no stub hides any of some keys.
+func (d *Draft) fetch(keys [][]byte) {
+	slices.SortFunc(keys, bytes.Compare)
+	for group := range slices.Chunk(keys, loadsAtOnce) {
+		var loads []load
+		for batch := range slices.Chunk(group, batchWidth) {
+			d.view.prefetchPaths(batch, d.view.prefetchLeaves)
+			for _, key := range batch {
+				node := d.view.descend(key)
+				if node == none || !d.view.leaf(node).hides(key) {
+					continue
+				}
+				if len(loads) == 0 || loads[len(loads)-1].stub != node {
+					loads = append(loads, load{stub: node})
+				}
+				last := &loads[len(loads)-1]
+				last.keys = append(last.keys, key)
+			}
+		}
+		d.load(loads...)
+	}
+}
+
+func (d *Draft) load(loads ...load) {
+	base := d.tree.paging.base
+	d.must(sideBySide(len(loads), func(i int) (err error) {
+		const usualBytes = 512
+		loads[i].found, err = base.appendOpened(make(run, 0, usualBytes), d.view.leaf(loads[i].stub), loads[i].keys)
+		return err
+	}))
+	for _, l := range loads {
+		key := d.view.leaf(l.stub).key()
+		d.trace(key)
+		planted := d.tree.arena.plant(l.found)
+		*d.slotAt(len(d.path), key) = planted
+		d.adopt(planted)
+		d.replaced.leaves = append(d.replaced.leaves, l.stub)
+	}
+}
+
+// adopt makes a new subtree, whose content is on disk, the draft's own.
+func (d *Draft) adopt(node ref) {
+	if node.isBranch() {
+		d.made = append(d.made, node&^staleFlag)
+		d.adopt(d.view.branch(node).child[0])
+		d.adopt(d.view.branch(node).child[1])
+	} else if l := d.view.leaf(node); l.isStub() {
+		d.madeStubs = append(d.madeStubs, node)
+	} else {
+		d.addChange(change{tag: tagOf(l.key()), newest: node, linked: node})
+	}
+}
+
+// appendOpened appends the leaves that take a stub's place, none of which hides any of the keys.
+func (b *base) appendOpened(out run, stub leaf, keys [][]byte) (run, error) {
+	s := newScratch()
+	defer s.release()
+	if err := s.open(b, stub); err != nil {
+		return nil, err
+	}
+	p := pruner{scratch: s, base: b, out: out, keepsAll: len(keys) == 0}
+	p.prune(s.root, keys)
+	return p.out, p.err
+}
+
+// A pruner cuts an opened page down to the paths to some keys. One path takes a tenth of the page's memory.
+type pruner struct {
+	*scratch
+	base     *base
+	keepsAll bool
+	out      run
+	err      error
+}
+
+func (p *pruner) prune(node ref, keys [][]byte) {
+	if !node.isBranch() {
+		p.keep(p.leaf(node), keys)
+		return
+	}
+	branch := p.branch(node)
+	if len(keys) == 0 && !p.keepsAll {
+		// The stubs of other pages are worth their memory: with them, any entry is one read away.
+		if first := p.leaf(p.leftmost(node)); !first.isSubtree() {
+			p.out = appendStub(p.out, first.key(), branch.at, p.page, p.branchHash(node))
+			return
+		}
+	}
+	// An absent key need not share the bits above the branch, so order alone does not give its side.
+	slices.SortFunc(keys, func(a, b []byte) int { return int(branch.at.side(a)) - int(branch.at.side(b)) })
+	left, right := divide(branch.at, keys)
+	p.prune(branch.child[0], left)
+	p.prune(branch.child[1], right)
+}
+
+func (p *pruner) keep(l leaf, keys [][]byte) {
+	switch {
+	case p.err != nil:
+	case l.isSubtree() && slices.ContainsFunc(keys, l.hides):
+		p.out, p.err = p.base.appendOpened(p.out, l, keys)
+	case l.isLarge():
+		p.out = append(appendLeafStart(p.out, l.key(), largeMark), p.value(l)...)
+	default:
+		p.out = append(p.out, l[:l.size()]...)
+	}
+}
+
+// locateOnDisk is for a key that is in no table.
+func (d *Draft) locateOnDisk(key []byte) place {
+	// A large value takes a second turn, since the first finds only its stub.
+	for node := d.view.descend(key); node != none && d.view.leaf(node).hides(key); node = d.view.descend(key) {
+		d.load(load{stub: node, keys: [][]byte{bytes.Clone(key)}})
+	}
+	return d.locate(key)
+}
+
+// seekOnDisk loads pages until no subtree's stub stands in a seek's way. It takes them whole, since the next
+// seek will most likely want the next entry.
+func (d *Draft) seekOnDisk(prefix, from []byte) lookup {
+	for {
+		l := d.view.seek(prefix, from)
+		switch nearest := d.view.stubAt(l.nearest); {
+		case nearest != nil && nearest.isSubtree() && nearest.hides(startOf(prefix, from)):
+			d.load(load{stub: l.nearest})
+		case l.found && d.view.leaf(l.next).isSubtree():
+			d.load(load{stub: l.next})
+		default:
+			return l
+		}
+	}
+}

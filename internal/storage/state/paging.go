@@ -1,0 +1,125 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"harbor/codec"
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/pagestore"
+)
+
+// Limits bound the memory of a tree that lies on disk.
+type Limits struct {
+	// CacheBytes is for the trie's nodes. Those that were loaded or written since the last checkpoint stay even beyond it.
+	CacheBytes int
+	// DeltaBytes is for the changes to pages that have not been written whole since. Twice as much halves those writes.
+	DeltaBytes int
+}
+
+// bytesInCache is about how much of the cache a byte of a page of balances takes.
+const bytesInCache = 3
+
+// paging is what a tree on disk has beyond one in memory. It is the writer's, but for isSaving and saved.
+type paging struct {
+	limits    Limits
+	pageBytes int
+	base      *base
+	// former holds, oldest first, the bases that a Version may still read.
+	former []*base
+	// unsaved holds the keys that each commit since base has written.
+	unsaved []writtenKeys
+	// grownBytes is about how much the commits since the last checkpoint began have added to the cache and to unsaved.
+	grownBytes int
+	hand       hand
+
+	isSaving atomic.Bool
+	// saved is a finished checkpoint that the writer is yet to take up.
+	saved atomic.Pointer[base]
+}
+
+type writtenKeys struct {
+	generation uint64
+	// keys holds each key after its length.
+	keys []byte
+}
+
+// Open returns the state of a folder's checkpoint, and the note that was saved with it. A state that fits
+// the cache is read whole, and is then as fast as one that New made. Of a larger one no page is read yet.
+func Open(fs disk.FS, limits Limits) (tree *Tree, note []byte, err error) {
+	edition, encoded, err := pagestore.Open(fs)
+	if err != nil {
+		return nil, nil, err
+	}
+	var stored checkpointNote
+	if err := codec.DecodeInto(encoded, &stored); err != nil {
+		edition.Close()
+		return nil, nil, fmt.Errorf("%w: %w", pagestore.ErrDamaged, err)
+	}
+	p := &paging{limits: limits, pageBytes: usualPageBytes, base: &base{edition: edition, root: run(stored.Root)}}
+	tree = &Tree{paging: p}
+	if pages, deltas := edition.Size(); len(stored.Root) > 0 && leaf(stored.Root).isStub() && bytesInCache*(pages+deltas) > limits.CacheBytes {
+		tree.publish(tree.arena.copyLeaf(leaf(stored.Root)), 0)
+		return tree, stored.Note, nil
+	}
+	builder, all, top := &Builder{tree: tree}, reader{base: p.base, fuse: new(fuse)}, new(scratch)
+	top.hold(p.base.root)
+	if err := all.fuse.Catch(func() (err error) {
+		all.walk(&top.view, top.root, func(key, value []byte) bool {
+			err = builder.Add(key, value)
+			return err == nil
+		})
+		return err
+	}); err != nil {
+		edition.Close()
+		return nil, nil, err
+	}
+	return builder.Tree(), stored.Note, nil
+}
+
+// Close gives up the files of a tree that Open returned. Nothing may be reading or saving it.
+func (t *Tree) Close() {
+	if p := t.paging; p != nil {
+		p.takeUpCheckpoint()
+		p.closeBefore(p.base)
+		p.base.edition.Close()
+	}
+}
+
+func (p *paging) takeUpCheckpoint() {
+	if saved := p.saved.Swap(nil); saved != nil {
+		p.former, p.base = append(p.former, p.base), saved
+		p.unsaved = slices.DeleteFunc(p.unsaved, func(w writtenKeys) bool { return w.generation <= saved.generation })
+	}
+}
+
+func (p *paging) closeBefore(oldestRead *base) {
+	for len(p.former) > 0 && p.former[0] != oldestRead {
+		p.former[0].edition.Close()
+		p.former = slices.Delete(p.former, 0, 1)
+	}
+}
+
+// noteCommit lists a draft's keys for the next checkpoint.
+func (p *paging) noteCommit(d *Draft) {
+	var keys []byte
+	for i := range d.changes {
+		c := &d.changes[i]
+		if c.written {
+			key := d.view.leaf(c.newest).key()
+			keys = append(append(keys, byte(len(key))), key...)
+		}
+		if c.linked != none && (c.committed == none || d.view.leaf(c.linked).isLarge()) {
+			p.grownBytes += branchBytes + d.view.leafBytes(c.linked)
+		}
+	}
+	p.unsaved = append(p.unsaved, writtenKeys{d.number, keys})
+	p.grownBytes += len(keys) + len(d.madeStubs)*(branchBytes+leafUnit+stubBytes)
+}
+
+// NeedsCheckpoint reports whether so much has been loaded or written since the last checkpoint began that the
+// next should, if the cache is to stay within its limit. It belongs to the writer.
+func (t *Tree) NeedsCheckpoint() bool {
+	return t.paging != nil && t.paging.grownBytes > t.paging.limits.CacheBytes/4
+}
