@@ -139,6 +139,9 @@ func (m *Machine) Head() *Head {
 // Pin returns the head's state, which stays readable on any goroutine until it is released.
 func (m *Machine) Pin() *state.Version { return m.tree.Pin() }
 
+// State returns the tree, for saving it between blocks.
+func (m *Machine) State() *state.Tree { return m.tree }
+
 // PinHead is Head and Pin at one moment.
 func (m *Machine) PinHead() (*Head, *state.Version) {
 	m.committing.RLock()

@@ -27,6 +27,7 @@ import (
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk"
+	"harbor/internal/storage/largestate"
 	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
 	"harbor/light"
@@ -188,8 +189,10 @@ func (n *Node) startEngine() (err error) {
 	n.timer = time.AfterFunc(0, func() { n.jobs.follow(func() { n.engine.Tick() }) })
 	// The mesh starts last, so that peers do not count on a node that is still loading its state.
 	network := &lateMesh{}
+	large := largestate.In(n.dir, n.stop)
 	opened, err := engine.Open(engine.Config{
-		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Signer: n.signer, Nonce: drawNonce(),
+		Large: large, FirstState: func() (*state.Tree, error) { return disk.Read(n.config.FirstState, large.LoadFirst) },
+		Genesis: n.config.Genesis, Rules: n.rules, Signer: n.signer, Nonce: drawNonce(),
 		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, Tip: n.config.Tip, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
 		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Cores: n.config.Cores, Log: n.config.Log,
 		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work, Retired: n.isRetired, EndedBy: n.hasEndedBy,
@@ -231,7 +234,10 @@ func (n *Node) with(call func(*engine.Engine)) {
 	if n.engine != nil {
 		began := time.Now()
 		n.stopIfUntrusted(chain.TimeOf(began))
-		call(n.engine)
+		// The failed read has stopped the node already, and the engine is amid an event.
+		if state.Caught(func() { call(n.engine) }) != nil {
+			n.engine.Stop()
+		}
 		if held := int64(time.Since(began)); held > n.longestHold.Load() {
 			n.longestHold.Store(held)
 		}

@@ -11,6 +11,7 @@ import (
 	"harbor/codec"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/disk"
+	"harbor/internal/storage/largestate"
 	"harbor/internal/storage/snapshot"
 )
 
@@ -29,6 +30,8 @@ type download struct {
 	height   uint64
 	manifest []byte
 	chunks   *snapshot.Restore
+	// pages is where the chunks of a large state go, and otherwise nil.
+	pages *largestate.Import
 	// patience grows each time that it is given up, since the link may need that long for one chunk.
 	patience time.Duration
 
@@ -91,6 +94,13 @@ func (d *download) abandonOn(err error) {
 	if err != nil {
 		d.log.Warn("the snapshot's chunks cannot be kept on the disk, so a restart would fetch them again", "cause", err)
 		d.remove()
+	}
+}
+
+// dropPages deletes what has been made of a large state's chunks, unless that is whole.
+func (d *download) dropPages() {
+	if d != nil && d.pages != nil {
+		d.pages.Abandon()
 	}
 }
 

@@ -98,6 +98,7 @@ func (s *Sync) endRestore(head *ledger.Head, now time.Duration) {
 		s.restore, s.mayGiveUpAt = nil, now+giveUpEvery
 	}
 	if s.download != nil && s.download.height <= head.Height {
+		s.download.dropPages()
 		s.download.remove()
 		s.download = nil
 	}
@@ -232,9 +233,15 @@ func (s *Sync) useManifest(manifest []byte) error {
 	if err != nil {
 		return err
 	}
+	s.download.dropPages()
 	// Nothing rests on the file.
 	_ = s.download.close()
 	s.download = &download{height: r.height, manifest: manifest, chunks: chunks, fs: s.config.Disk, log: s.config.Log}
+	if large := s.config.Snapshots.Large; large.Takes(chunks.RoughBytes()) {
+		// Without a note, no start resumes from it. That waits for its first checkpoint, by when the node has made the whole jump.
+		s.download.pages = large.Begin(nil)
+		chunks.Into(s.download.pages)
+	}
 	s.download.open()
 	return nil
 }
@@ -267,11 +274,15 @@ func (s *Sync) gather() (Found, error) {
 		r.progressAt, got.source.stalled = now, false
 		s.asker.wakeBy(now)
 	}
+	if d.pages != nil && d.pages.Err() != nil {
+		return Found{}, d.pages.Err()
+	}
 	if len(missing) > 0 {
 		return Found{}, nil
 	}
 	s.restore, s.download, s.blocksResumeAt, s.chase = nil, nil, 0, chase{}
 	d.remove()
+	defer d.dropPages()
 	tree, err := d.chunks.Tree()
 	if err == nil {
 		err = s.config.Blocks.Append(r.record)

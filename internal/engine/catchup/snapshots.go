@@ -12,6 +12,7 @@ import (
 	"harbor/codec"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/disk"
+	"harbor/internal/storage/largestate"
 	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
 )
@@ -25,7 +26,9 @@ const (
 
 // Snapshots are the states that a node keeps on its disk, each with its certified header.
 type Snapshots struct {
-	fs disk.FS
+	// Large takes the states that are too large for memory, whether loaded or fetched.
+	Large largestate.Folder
+	fs    disk.FS
 	// heights are in descending order.
 	heights []uint64
 	open    map[uint64]openSnapshot
@@ -150,7 +153,7 @@ func (s *Snapshots) Load(height uint64) (*state.Tree, *chain.CertifiedHeader, er
 	if err != nil {
 		return nil, nil, err
 	}
-	tree, err := file.Load()
+	tree, err := s.Large.Load(file)
 	return tree, &header, err
 }
 

@@ -102,7 +102,10 @@ func NewSync(config Config) *Sync {
 }
 
 // Close closes the file of a snapshot that is half fetched, which a later start resumes.
-func (s *Sync) Close() error { return s.download.close() }
+func (s *Sync) Close() error {
+	s.download.dropPages()
+	return s.download.close()
+}
 
 // OnStatus takes what a peer says that it holds. power is what PowerOf gives for it.
 func (s *Sync) OnStatus(id peer.ID, status *wire.Status, power uint64) {

@@ -32,6 +32,7 @@ type Pipeline struct {
 	config Config
 	worker *worker
 	busy   bool
+	isHeld func() bool
 	// tidy is the block log's work after the save that ends a segment.
 	save, tidy *task
 	trials     []task
@@ -58,9 +59,12 @@ func (p *Pipeline) Use(machine *ledger.Machine) {
 	p.worker = &worker{machine: machine, blocks: p.config.Blocks, work: p.config.Work}
 }
 
+// HoldWhile has the pipeline start no job as long as isHeld says so.
+func (p *Pipeline) HoldWhile(isHeld func() bool) { p.isHeld = isHeld }
+
 // Advance starts the next job, if the worker is free. run is the current round's block, or nil.
 func (p *Pipeline) Advance(run *Run) {
-	if p.busy {
+	if p.busy || p.isHeld != nil && p.isHeld() {
 		return
 	}
 	var next *task

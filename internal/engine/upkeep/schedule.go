@@ -1,5 +1,7 @@
 package upkeep
 
+import "cmp"
+
 // A snapshot may be taken at every step, but a busy ledger mostly takes one at its turn, which is every
 // fourth. A validator's ledgers have their turns at different heights. So they never write at once, and
 // when all restart together they have on average only half a turn's blocks to replay.
@@ -23,4 +25,19 @@ func isDue(height uint64, slot uint8, txs, fixedStep uint64) bool {
 		return place%fixedStep == 0
 	}
 	return place%quietBlocks == 0 || place%turnBlocks == 0 && txs >= txsAtTurn || place%defaultSnapshotStep == 0 && txs >= txsAtStep
+}
+
+// bytesPerBlock is how much of a large state, as a Room counts it, its snapshots may write for each block.
+// That comes to at most 17 GB of files a day.
+const bytesPerBlock = 512 << 10
+
+// isRareSnapshotDue is for a state in pages, whose restarts need no snapshot. One is due from every so many blocks on,
+// until it is written. That period doubles with the state, and each of its ends is also due by isDue.
+func isRareSnapshotDue(height, newest uint64, slot uint8, stateBytes, fixedStep uint64) bool {
+	period := cmp.Or(3*fixedStep, quietBlocks)
+	for period*bytesPerBlock < stateBytes {
+		period *= 2
+	}
+	offset := slotOffset * uint64(slot)
+	return (height+offset)/period > (newest+offset)/period
 }

@@ -1,4 +1,4 @@
-// Package upkeep keeps a node's restarts quick and its disk bounded: it writes snapshots, starts from
+// Package upkeep keeps a node's restarts quick and its disk bounded: it writes snapshots and checkpoints, starts from
 // the newest, and drops old blocks.
 package upkeep
 
@@ -14,6 +14,7 @@ import (
 	"harbor/internal/engine/job"
 	"harbor/internal/ledger"
 	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/largestate"
 	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
 )
@@ -41,6 +42,14 @@ type Keeper struct {
 	// txs counts the transactions that a restart would replay.
 	txs     uint64
 	writing bool
+	// tree is the state in use, and saving is the same while a checkpoint of it is being written.
+	tree, saving *state.Tree
+	// waiting starts a checkpoint that cannot be put off, once the last has been written.
+	waiting func()
+	// lacksSnapshot says that the state has come from peers, and no snapshot has been begun since.
+	lacksSnapshot bool
+	// lastTried is the height of the last snapshot that was begun, which may have been too large to write.
+	lastTried uint64
 	// horizon is the newest of the provider's that the node has seen.
 	horizon uint64
 	// pruned is whether blocks have been dropped since the start, or since the newest snapshot.
@@ -72,25 +81,42 @@ func (k *Keeper) Load(rules ledger.Rules, firstState func() (*state.Tree, error)
 		return nil, nil, fmt.Errorf("dropping old blocks: %w", err)
 	}
 	if machine != nil {
+		k.tree = machine.State()
 		return machine, commit, nil
 	}
 	tree, err := CheckedFirstState(k.Genesis, firstState)
 	if err != nil {
 		return nil, nil, err
 	}
+	k.tree = tree
 	if machine, err = ledger.Start(rules, k.Genesis, tree); err != nil {
 		return nil, nil, fmt.Errorf("loading the first state: %w", err)
 	}
 	return machine, nil, nil
 }
 
-// resume starts a machine from the newest sound snapshot, if there is one, and names the damaged ones above it. It
+// resume starts a machine from the newest sound snapshot or checkpoint, if there is one, and names the damaged snapshots above it. It
 // fails on a snapshot that is intact and yet of no use, which a later release may have written.
 func (k *Keeper) resume(rules ledger.Rules) (machine *ledger.Machine, commit *chain.Certificate, damaged []uint64, _ error) {
+	paged, pagedAt, err := k.resumePages()
+	if err != nil {
+		return nil, nil, nil, fmt.Errorf("opening the state: %w", err)
+	}
+	defer func() {
+		if paged != nil && (machine == nil || machine.State() != paged) {
+			paged.Close()
+		}
+	}()
 	for _, height := range k.Snapshots.Heights() {
+		if paged != nil && height <= pagedAt.Header.Height {
+			break
+		}
 		tree, header, err := k.Snapshots.Load(height)
 		if err == nil {
 			machine, err = ledger.Resume(rules, k.Genesis, tree, &header.Header)
+		}
+		if err == nil && paged != nil && !tree.IsOnDisk() {
+			err = k.Snapshots.Large.Clear()
 		}
 		switch {
 		case err == nil:
@@ -104,7 +130,13 @@ func (k *Keeper) resume(rules ledger.Rules) (machine *ledger.Machine, commit *ch
 			return nil, nil, nil, fmt.Errorf("loading the snapshot of block %d: %w", height, err)
 		}
 	}
-	return nil, nil, damaged, nil
+	if paged == nil {
+		return nil, nil, damaged, nil
+	}
+	if machine, err = ledger.Resume(rules, k.Genesis, paged, &pagedAt.Header); err != nil {
+		return nil, nil, nil, fmt.Errorf("opening the state of block %d: %w", pagedAt.Header.Height, err)
+	}
+	return machine, &pagedAt.Certificate, damaged, nil
 }
 
 // CheckedFirstState loads a first state, and fails with ErrFirstState unless it is the one that a genesis names.
@@ -113,10 +145,10 @@ func CheckedFirstState(genesis *chain.Genesis, load func() (*state.Tree, error))
 	if err == nil && tree.Root() != genesis.FirstState {
 		err = errors.New("it is not the one that the genesis names")
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, largestate.ErrNotStored) {
 		return nil, fmt.Errorf("%w (%w)", ErrFirstState, err)
 	}
-	return tree, nil
+	return tree, err
 }
 
 // AfterBlock takes the block that has just become a machine's head.
@@ -129,8 +161,10 @@ func (k *Keeper) AfterBlock(machine *ledger.Machine, executed *ledger.Executed, 
 		}
 	}
 	k.txs += uint64(header.TxCount)
-	if isDue(header.Height, k.Genesis.Slot, k.txs, k.SnapshotStep) {
-		k.Snapshot(machine, commit)
+	if due := isDue(header.Height, k.Genesis.Slot, k.txs, k.SnapshotStep); machine.State().IsOnDisk() {
+		k.checkpointAfterBlock(machine, commit, due)
+	} else if due {
+		k.snapshot(machine, commit)
 	}
 	// The first pruning does not wait for a snapshot. By then the node would have fetched much history
 	// that it does not want.
@@ -151,17 +185,35 @@ func (k *Keeper) noteHorizon(header *chain.Header) {
 	}
 }
 
-// Snapshot writes a machine's state, unless another is being written.
-func (k *Keeper) Snapshot(machine *ledger.Machine, commit *chain.Certificate) {
+// Adopt takes a machine whose state has come from peers, in the place of the last.
+func (k *Keeper) Adopt(machine *ledger.Machine, commit *chain.Certificate) {
+	// Somebody may still be reading the old tree, so its files are left for the garbage collector to close.
+	k.tree, k.saving, k.waiting, k.lacksSnapshot = machine.State(), nil, nil, true
+	if k.tree.IsOnDisk() {
+		k.checkpoint(machine, commit)
+	} else {
+		k.snapshot(machine, commit)
+	}
+}
+
+// snapshot writes a state that is in memory, unless another is being written.
+func (k *Keeper) snapshot(machine *ledger.Machine, commit *chain.Certificate) {
 	if k.txs = 0; k.writing {
 		return
 	}
-	k.writing = true
 	head, version := machine.PinHead()
+	k.writeSnapshot(&chain.CertifiedHeader{Header: *head.Header, Certificate: *commit}, version, func() {})
+}
+
+// writeSnapshot releases the version, and then calls released.
+func (k *Keeper) writeSnapshot(header *chain.CertifiedHeader, version *state.Version, released func()) {
+	head := &header.Header
+	k.writing, k.lacksSnapshot, k.lastTried = true, false, head.Height
 	var err error
 	k.Chore(func() {
+		defer released()
 		defer version.Release()
-		err = k.Snapshots.Write(&chain.CertifiedHeader{Header: *head.Header, Certificate: *commit}, version, k.rester())
+		err = k.Snapshots.Write(header, version, k.rester())
 	}, func() {
 		k.writing, k.pruned, k.swept = false, false, false
 		// Every node would stop at this height, and again at each replay.

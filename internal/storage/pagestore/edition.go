@@ -40,13 +40,13 @@ type Edition struct {
 type folder struct {
 	fs         disk.FS
 	lastSerial int
-	// doubt is set if the disk may hold either of two checkpoints. Writing on could then harm the newer.
+	// doubt is set if the disk may hold a checkpoint that this process does not know of. Nothing is then written or deleted.
 	doubt error
 }
 
 func openFolder(fs disk.FS) (*folder, []string, error) {
 	names, err := fs.List()
-	f := &folder{fs: fs}
+	f := &folder{fs: fs, doubt: err}
 	for _, name := range names {
 		if serial, ok := serialOf(name); ok {
 			f.lastSerial = max(f.lastSerial, serial)
@@ -174,6 +174,14 @@ func (e *Edition) Size() (pages, deltas int) {
 		pages, deltas = pages+s.liveBytes, deltas+len(s.deltas)
 	}
 	return pages, deltas
+}
+
+// Share returns another hold on the same pages, which is closed on its own.
+func (e *Edition) Share() *Edition {
+	for _, s := range e.shelves {
+		s.file.users.Add(1)
+	}
+	return &Edition{folder: e.folder, count: e.count, shelves: slices.Clone(e.shelves)}
 }
 
 // Close ends the edition, which nobody may be reading. A second call does nothing.

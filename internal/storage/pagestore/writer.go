@@ -38,12 +38,10 @@ func Create(fs disk.FS) *Writer {
 func (e *Edition) Next() *Writer {
 	// What a crash left behind may be all that fills the disk.
 	e.removeOthers()
-	for _, s := range e.shelves {
-		s.file.users.Add(1)
-	}
+	next := e.Share()
+	next.count++
 	return &Writer{
-		next:    &Edition{folder: e.folder, count: e.count + 1, shelves: slices.Clone(e.shelves)},
-		batches: make([]*batch, len(e.shelves)), filling: map[Class]int{}, oldSerial: e.folder.lastSerial, err: e.folder.doubt,
+		next: next, batches: make([]*batch, len(e.shelves)), filling: map[Class]int{}, oldSerial: e.folder.lastSerial, err: e.folder.doubt,
 	}
 }
 

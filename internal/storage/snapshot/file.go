@@ -112,6 +112,9 @@ func (f *File) Manifest() []byte { return f.footer.Manifest }
 // Chunks returns the number of chunks, which is at least 1.
 func (f *File) Chunks() int { return f.manifest.chunks() }
 
+// RoughBytes returns about the size of all chunks, as a Restore of them would.
+func (f *File) RoughBytes() int64 { return f.manifest.roughBytes() }
+
 // Chunk returns what Restore.Add takes.
 func (f *File) Chunk(index int) ([]byte, error) {
 	if err := f.manifest.checkIndex(index); err != nil {
@@ -122,12 +125,14 @@ func (f *File) Chunk(index int) ([]byte, error) {
 
 // Load builds the state, and checks that it has the root that the file claims. That can take several
 // times the file's size in memory, so Verify a file from someone else first.
-func (f *File) Load() (*state.Tree, error) {
-	builder := state.NewBuilder()
-	if err := f.eachChunk(builder.AddSpan); err != nil {
+func (f *File) Load() (*state.Tree, error) { return f.LoadInto(newInMemory()) }
+
+// LoadInto is Load for a state that is to lie elsewhere than in memory.
+func (f *File) LoadInto(sink Sink) (*state.Tree, error) {
+	if err := f.eachChunk(sink.AddSpan); err != nil {
 		return nil, err
 	}
-	return confirm(builder, f.Root())
+	return confirm(sink, f.Root())
 }
 
 // Verify accepts exactly the files that Load does, in the memory of one chunk. It shows visit each

@@ -82,6 +82,8 @@ func decodeManifest(raw []byte) (*manifest, error) {
 
 func (m *manifest) chunks() int { return len(m.Cuts) + 1 }
 
+func (m *manifest) roughBytes() int64 { return int64(m.chunks()) * chunkBytes }
+
 func (m *manifest) checkIndex(chunk int) error {
 	if chunk < 0 || chunk >= m.chunks() {
 		return fmt.Errorf("the snapshot has %d chunks, and none numbered %d", m.chunks(), chunk)
@@ -97,15 +99,6 @@ func (m *manifest) span(chunk int) (span state.Span) {
 		span.Next = m.Cuts[chunk]
 	}
 	return span
-}
-
-// confirm ends a builder, whose tree must have the root that the snapshot claims.
-func confirm(builder *state.Builder, root chain.Hash) (*state.Tree, error) {
-	tree := builder.Tree()
-	if err := checkRoot(tree.Root(), root); err != nil {
-		return nil, err
-	}
-	return tree, nil
 }
 
 func checkRoot(found, claimed chain.Hash) error {

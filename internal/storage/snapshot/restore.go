@@ -15,11 +15,11 @@ import (
 type Restore struct {
 	root     chain.Hash
 	manifest *manifest
-	// The first built chunks are in builder. Later ones wait in early for those before them.
-	builder *state.Builder
-	built   int
-	early   map[int][]byte
-	tree    *state.Tree
+	// The first built chunks are in sink. Later ones wait in early for those before them.
+	sink  Sink
+	built int
+	early map[int][]byte
+	tree  *state.Tree
 }
 
 // NewRestore starts to gather the state that has a trusted root.
@@ -28,8 +28,14 @@ func NewRestore(root chain.Hash, manifest []byte) (*Restore, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Restore{root: root, manifest: decoded, builder: state.NewBuilder(), early: map[int][]byte{}}, nil
+	return &Restore{root: root, manifest: decoded, sink: newInMemory(), early: map[int][]byte{}}, nil
 }
+
+// Into has the state gathered elsewhere than in memory. It comes before any Add.
+func (r *Restore) Into(sink Sink) { r.sink = sink }
+
+// RoughBytes returns about the size of all chunks.
+func (r *Restore) RoughBytes() int64 { return r.manifest.roughBytes() }
 
 // Chunks returns the number of chunks in all.
 func (r *Restore) Chunks() int { return r.manifest.chunks() }
@@ -63,7 +69,7 @@ func (r *Restore) Add(index int, chunk []byte) error {
 		r.early[index] = bytes.Clone(chunk)
 	}
 	for held := index == r.built; held; chunk, held = r.early[r.built] {
-		if err := r.builder.AddSpan(r.manifest.span(r.built), chunk); err != nil {
+		if err := r.sink.AddSpan(r.manifest.span(r.built), chunk); err != nil {
 			return fmt.Errorf("the trusted root is not that of a state: %w", err)
 		}
 		delete(r.early, r.built)
@@ -78,7 +84,7 @@ func (r *Restore) Tree() (tree *state.Tree, err error) {
 		return nil, fmt.Errorf("%d of the snapshot's %d chunks are missing", r.Left(), r.Chunks())
 	}
 	if r.tree == nil {
-		r.tree, err = confirm(r.builder, r.root)
+		r.tree, err = confirm(r.sink, r.root)
 	}
 	return r.tree, err
 }

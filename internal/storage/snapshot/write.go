@@ -12,7 +12,7 @@ import (
 
 // Write writes a state as a snapshot file, one chunk at a time. The note is the caller's own.
 func Write(w io.Writer, v *state.Version, note []byte) error {
-	return write(w, v, note, chunkBytes)
+	return v.Catch(func() error { return write(w, v, note, chunkBytes) })
 }
 
 func write(w io.Writer, v *state.Version, note []byte, chunkBytes int) error {

@@ -167,6 +167,8 @@ type arena struct {
 	usedUnits, blobBytes int
 	// now is what new nodes are stamped with.
 	now stamp
+	// edge is room for plant.
+	edge []unfinished
 }
 
 func (a *arena) usedBytes() int {

@@ -21,6 +21,15 @@ type base struct {
 	root run
 	// generation is the number of the one that was saved.
 	generation uint64
+	// onFailure may be nil.
+	onFailure func(error)
+}
+
+func (b *base) report(err error) error {
+	if err != nil && b.onFailure != nil {
+		b.onFailure(err)
+	}
+	return err
 }
 
 func damagedBelow(stub leaf) error {
@@ -102,9 +111,9 @@ func (s *scratch) hold(r run) chain.Hash {
 func (s *scratch) open(b *base, stub leaf) error {
 	found, page, err := b.find(stub, &s.buffer)
 	if s.page = page; err == nil && s.hold(found) != stub.stubHash() {
-		return damagedBelow(stub)
+		err = damagedBelow(stub)
 	}
-	return err
+	return b.report(err)
 }
 
 // readsAtOnce is how many reads one caller has the disk work on.

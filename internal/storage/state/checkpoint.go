@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 
+	"harbor/chain"
+	"harbor/internal/storage/disk"
 	"harbor/internal/storage/pagestore"
 )
 
@@ -15,6 +17,7 @@ type Checkpoint struct {
 	from    *base
 	version *Version
 	written []writtenKeys
+	saved   *base
 }
 
 // Checkpoint starts to save the committed state of a tree that Open returned. It belongs to the writer, and
@@ -34,6 +37,24 @@ func (t *Tree) Checkpoint() (*Checkpoint, error) {
 func (c *Checkpoint) Write(note []byte) error {
 	defer c.paging.isSaving.Store(false)
 	defer c.version.Release()
+	err := c.write(note)
+	if errors.Is(err, pagestore.ErrDamaged) || disk.IsUnreadable(err) {
+		return c.from.report(err)
+	}
+	return err
+}
+
+// Saved returns a second tree on the pages that Write has saved, with nothing in memory. It is for a long read, and must
+// not be changed. The call comes before the next checkpoint begins, and the caller closes the tree.
+func (c *Checkpoint) Saved() *Tree {
+	shared := *c.saved
+	shared.edition = shared.edition.Share()
+	tree := &Tree{paging: &paging{base: &shared}}
+	tree.publish(tree.arena.plant(shared.root), shared.generation)
+	return tree
+}
+
+func (c *Checkpoint) write(note []byte) error {
 	g := c.version.held()
 	m := merger{from: c.from, state: &g.view, packer: packer{writer: c.from.edition.Next(), pageBytes: c.paging.pageBytes, scratch: new(scratch)}}
 	defer m.writer.Abandon()
@@ -43,7 +64,7 @@ func (c *Checkpoint) Write(note []byte) error {
 	}
 	saved, err := m.commit(m.fit(root), g.hash, note, c.paging.limits.DeltaBytes)
 	if err == nil {
-		saved.generation = g.number
+		c.saved, saved.generation, saved.onFailure = saved, g.number, c.from.onFailure
 		c.paging.saved.Store(saved)
 	}
 	return err
@@ -59,8 +80,7 @@ func (c *Checkpoint) keys() (keys [][]byte) {
 	return slices.CompactFunc(keys, bytes.Equal)
 }
 
-// A merger brings pages up to date. It hashes each from its own bytes, so a checkpoint whose root is right
-// holds the right state, whatever went wrong in the cache.
+// A merger brings pages up to date.
 type merger struct {
 	packer
 	from *base
@@ -169,7 +189,20 @@ func (m *merger) appendChild(out run, c child, page run) run {
 	m.compare(c.page, page)
 	m.writer.Change(c.stub.page(), page, &m.delta)
 	top, _ := page.top()
-	return appendStub(out, leaf(page).key(), top, c.stub.page(), new(m.scratch.hold(page)))
+	return appendStub(out, leaf(page).key(), top, c.stub.page(), m.hashOf(page, top))
+}
+
+// hashOf takes a page's hash from the trie, which has it unless a deletion has left only a stub. Were the page
+// wrong, it would fail that hash when it is next read.
+func (m *merger) hashOf(page run, top position) *chain.Hash {
+	for node := m.state.root; node.isBranch(); {
+		branch := m.state.branch(node)
+		if branch.at == top {
+			return m.state.branchHash(node)
+		}
+		node = branch.child[branch.at.side(leaf(page).key())]
+	}
+	return new(m.scratch.hold(page))
 }
 
 // compare sets delta. A new balance takes only the bytes that differ, without its key.

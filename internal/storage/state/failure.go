@@ -13,6 +13,9 @@ type ReadError struct{ cause error }
 func (e *ReadError) Error() string { return "cannot read the state: " + e.cause.Error() }
 func (e *ReadError) Unwrap() error { return e.cause }
 
+// NodeFault marks the error as the node's own, and no failure of a transaction.
+func (*ReadError) NodeFault() {}
+
 // A fuse remembers the first failed read of a Draft or a Version.
 type fuse struct {
 	failure atomic.Pointer[ReadError]

@@ -203,7 +203,10 @@ func TestAPageOfAnotherStateIsRefusedThoughItsChecksumHolds(t *testing.T) {
 		draft.Set(accountKey(10+account), nil, nil)
 	}
 	draft.Commit()
-	require.ErrorIs(t, save(whole, ""), pagestore.ErrDamaged, "a checkpoint gave the false page a new hash")
+	if err = save(whole, ""); err == nil {
+		_, _, err = readBack(fs, state.Limits{})
+	}
+	require.ErrorIs(t, err, pagestore.ErrDamaged, "a checkpoint gave the false page a new hash")
 }
 
 func TestAnImportWithAnotherRootOrDisorderedKeysLeavesNothing(t *testing.T) {

@@ -20,7 +20,7 @@ func NewImporter(fs disk.FS) *Importer {
 	return &Importer{packer: packer{writer: pagestore.Create(fs), pageBytes: usualPageBytes, scratch: new(scratch)}}
 }
 
-// Add stores an entry, whose key must be after all earlier ones.
+// Add stores an entry, whose key must be after all earlier ones. It fails only if the entry is at fault.
 func (i *Importer) Add(key, value []byte) error {
 	if err := checkEntry(key, value); err != nil {
 		return err
@@ -30,8 +30,11 @@ func (i *Importer) Add(key, value []byte) error {
 	}
 	i.leaf = i.packer.appendEntry(i.leaf[:0], key, value)
 	i.packer.add(i.leaf)
-	return i.packer.writer.Err()
+	return nil
 }
+
+// Err returns the disk's first failure, as Commit will.
+func (i *Importer) Err() error { return i.packer.writer.Err() }
 
 // AddSpan adds the entries of the next span from its proof, which only Commit checks.
 func (i *Importer) AddSpan(span Span, proof []byte) error { return span.entries(proof, i.Add) }

@@ -59,8 +59,8 @@ func Open(fs disk.FS, limits Limits) (tree *Tree, note []byte, err error) {
 	}
 	p := &paging{limits: limits, pageBytes: usualPageBytes, base: &base{edition: edition, root: run(stored.Root)}}
 	tree = &Tree{paging: p}
-	if pages, deltas := edition.Size(); len(stored.Root) > 0 && leaf(stored.Root).isStub() && bytesInCache*(pages+deltas) > limits.CacheBytes {
-		tree.publish(tree.arena.copyLeaf(leaf(stored.Root)), 0)
+	if pages, deltas := edition.Size(); bytesInCache*(pages+deltas) > limits.CacheBytes {
+		tree.publish(tree.arena.plant(p.base.root), 0)
 		return tree, stored.Note, nil
 	}
 	builder, all, top := &Builder{tree: tree}, reader{base: p.base, fuse: new(fuse)}, new(scratch)
@@ -76,6 +76,23 @@ func Open(fs disk.FS, limits Limits) (tree *Tree, note []byte, err error) {
 		return nil, nil, err
 	}
 	return builder.Tree(), stored.Note, nil
+}
+
+// IsOnDisk reports whether Open returned the tree.
+func (t *Tree) IsOnDisk() bool { return t.paging != nil }
+
+// Watch has onFailure called, on the goroutine that meets it, for each page that cannot be read or is damaged.
+// It comes before any other use of a tree that Open returned.
+func (t *Tree) Watch(onFailure func(error)) { t.paging.base.onFailure = onFailure }
+
+// Verify reads all of the committed state that is not in memory, and checks it against the root.
+func (t *Tree) Verify() error {
+	v := t.Pin()
+	defer v.Release()
+	return v.Catch(func() error {
+		v.reader(nil).walk(&v.generation.view, v.generation.root, func(_, _ []byte) bool { return true })
+		return nil
+	})
 }
 
 // Close gives up the files of a tree that Open returned. Nothing may be reading or saving it.
@@ -121,5 +138,10 @@ func (p *paging) noteCommit(d *Draft) {
 // NeedsCheckpoint reports whether so much has been loaded or written since the last checkpoint began that the
 // next should, if the cache is to stay within its limit. It belongs to the writer.
 func (t *Tree) NeedsCheckpoint() bool {
+	return t.paging != nil && t.paging.grownBytes > t.paging.limits.CacheBytes/8
+}
+
+// IsOverdue is NeedsCheckpoint for twice as much. Further blocks should wait until that checkpoint has begun.
+func (t *Tree) IsOverdue() bool {
 	return t.paging != nil && t.paging.grownBytes > t.paging.limits.CacheBytes/4
 }

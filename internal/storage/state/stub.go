@@ -111,8 +111,7 @@ func (r run) top() (top position, ok bool) {
 
 // plant stores a copy of a run as a subtree with stale branches.
 func (a *arena) plant(r run) ref {
-	var room [32]unfinished
-	grown := sapling{edge: room[:0]}
+	grown := sapling{edge: a.edge[:0]}
 	for l := range r.leaves {
 		var node ref
 		if l.isLarge() {
@@ -122,5 +121,6 @@ func (a *arena) plant(r run) ref {
 		}
 		grown.add(a, node)
 	}
+	a.edge = grown.edge
 	return grown.finish(a, 0)
 }

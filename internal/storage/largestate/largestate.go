@@ -1,0 +1,157 @@
+// Package largestate keeps a node's state in pages in its data folder, once that is too large for memory.
+//
+// The files of one state share a prefix with a serial number. So a state that is being fetched from peers
+// can grow beside the one in use, and takes its place by having the higher number once it is whole.
+package largestate
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/pagestore"
+	"harbor/internal/storage/snapshot"
+	"harbor/internal/storage/state"
+)
+
+// doubtName is an empty file, which says that a read has failed. The next start then checks every page, where it
+// would otherwise stop at the same one again and again.
+const doubtName = "doubted"
+
+// ErrNotStored says that a state was sound, but that the folder could not take it.
+var ErrNotStored = errors.New("cannot put the state in the data folder")
+
+// A Folder is where a node keeps a large state. With the zero value, every state stays in memory.
+type Folder struct {
+	FS disk.FS
+	// FromBytes is the size of snapshot from which a state is large.
+	FromBytes int64
+	Limits    state.Limits
+	// OnFailure, if set, hears of each failed read of a state in use, on the reader's goroutine.
+	OnFailure func(error)
+}
+
+// In returns a real node's Folder. A state goes to disk at about the size at which it would outgrow the cache,
+// which is three million balances. See journal/paged-state.md.
+func In(fs disk.FS, onFailure func(error)) Folder {
+	return Folder{FS: fs, FromBytes: 96 << 20, Limits: state.Limits{CacheBytes: 256 << 20, DeltaBytes: 128 << 20}, OnFailure: onFailure}
+}
+
+// Takes reports whether a state belongs on disk, by the size of its snapshot.
+func (f Folder) Takes(snapshotBytes int64) bool { return f.FS != nil && snapshotBytes >= f.FromBytes }
+
+// Load returns a snapshot's state. A large one replaces the folder's, and keeps the snapshot's note.
+func (f Folder) Load(file *snapshot.File) (*state.Tree, error) { return f.load(file, file.Note()) }
+
+// LoadFirst is Load for a ledger's first state, whose note is left out.
+func (f Folder) LoadFirst(source io.ReaderAt, size int64) (*state.Tree, error) {
+	file, err := snapshot.Open(source, size)
+	if err != nil {
+		return nil, err
+	}
+	return f.load(file, nil)
+}
+
+func (f Folder) load(file *snapshot.File, note []byte) (*state.Tree, error) {
+	if !f.Takes(file.RoughBytes()) {
+		return file.Load()
+	}
+	pages := f.Begin(note)
+	defer pages.Abandon()
+	return file.LoadInto(pages)
+}
+
+// An Import is a snapshot.Sink that writes to the folder.
+type Import struct {
+	*state.Importer
+	folder Folder
+	files  numbered
+	note   []byte
+}
+
+// Begin starts a state that is to replace the folder's. Resume passes over one that has no note.
+func (f Folder) Begin(note []byte) *Import {
+	serials, err := serialsIn(f.FS)
+	files := numbered{fs: f.FS, serial: slices.Max(append(serials, 0)) + 1, unlisted: err}
+	return &Import{state.NewImporter(files), f, files, note}
+}
+
+// Tree makes the state durable, deletes the one before, and opens it. A tree that is open on the old one stays readable.
+func (i *Import) Tree() (tree *state.Tree, err error) {
+	if err = i.Commit(i.Root(), i.note); err == nil {
+		err = i.files.removeOthers()
+	}
+	if err == nil {
+		tree, _, err = i.folder.open(i.files)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotStored, err)
+	}
+	return tree, nil
+}
+
+// Resume returns the folder's state with its note, or nil if there is none. It deletes what an import left
+// unfinished, and a state that it finds damaged, for which the error wraps pagestore.ErrDamaged.
+func (f Folder) Resume() (*state.Tree, []byte, error) {
+	if f.FS == nil {
+		return nil, nil, nil
+	}
+	serials, err := serialsIn(f.FS)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, serial := range slices.Backward(serials) {
+		files := numbered{fs: f.FS, serial: serial}
+		switch tree, note, err := f.open(files); {
+		case errors.Is(err, pagestore.ErrNoCheckpoint):
+		case errors.Is(err, pagestore.ErrDamaged):
+			return nil, nil, errors.Join(err, f.Clear())
+		case err != nil:
+			return nil, nil, err
+		case len(note) == 0:
+			tree.Close()
+			return nil, nil, f.Clear()
+		default:
+			if err := files.removeOthers(); err != nil {
+				tree.Close()
+				return nil, nil, err
+			}
+			return tree, note, nil
+		}
+	}
+	return nil, nil, f.Clear()
+}
+
+// Clear deletes every state in pages.
+func (f Folder) Clear() error { return numbered{fs: f.FS}.removeOthers() }
+
+func (f Folder) open(files numbered) (*state.Tree, []byte, error) {
+	names, err := files.List()
+	if err != nil {
+		return nil, nil, err
+	}
+	tree, note, err := state.Open(files, f.Limits)
+	if err == nil && slices.Contains(names, doubtName) {
+		if err = tree.Verify(); err == nil {
+			err = files.Remove(doubtName)
+		}
+		if err != nil {
+			tree.Close()
+		}
+	}
+	if err != nil {
+		return nil, nil, files.explain(err)
+	}
+	tree.Watch(func(cause error) {
+		// Without the mark, the next start meets the failure for itself.
+		if mark, err := files.Open(doubtName); err == nil {
+			_ = mark.Close()
+		}
+		if f.OnFailure != nil {
+			f.OnFailure(fmt.Errorf("%w; the next start checks every page, and rebuilds the state if it must", files.explain(cause)))
+		}
+	})
+	return tree, note, nil
+}
