@@ -45,6 +45,7 @@ type Node struct {
 	conduct       Conduct
 	head          *ledger.Head
 	version       *state.Version
+	footing       *footing
 	next, changed chan struct{}
 	pool          map[chain.TxID]*chain.Tx
 	// orphans are the transactions that were turned away for their predecessors.
@@ -84,6 +85,7 @@ func (n *Node) Behave(conduct Conduct) {
 func (n *Node) follow() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.footing = footingOf(n.ledger, n.network.ledgers.Now)
 	if n.conduct.Lagging || n.head == n.ledger.Head() {
 		return
 	}
