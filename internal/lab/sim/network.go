@@ -178,6 +178,7 @@ func (p *process) emit(id peer.ID, raw []byte, lane int) {
 		mesh.lastRaw, mesh.lastMessage = raw, must(wire.Decode(raw))
 		p.watch(mesh.lastMessage)
 	}
+	p.census.count(mesh.lastMessage, p.world.now)
 	if e, m := p.endTo(id), mesh.lastMessage; e != nil && (p.isHonest() || !p.validator.cheat(e, m)) && !e.loses(m) {
 		e.carry(raw, lane)
 	}

@@ -63,6 +63,8 @@ type node struct {
 	// mayStop lets the engine stop for a cause other than its disk, which is then kept in stopped.
 	mayStop bool
 	stopped error
+
+	census census
 }
 
 // A process is one life of a node. It is its engine's Clock and Network.
