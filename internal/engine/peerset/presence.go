@@ -35,21 +35,23 @@ func (s *Set) NoteSkipped(firstSkip, now time.Duration, skipped func(seat int) b
 // Vouch takes a sign of a validator's life that another has brought.
 func (s *Set) Vouch(seat int) {
 	for _, p := range s.At(seat) {
-		p.quietSince, p.Trails = 0, false
+		p.quietSince = 0
+		s.SetTrails(p, false)
 	}
 }
 
 // Trails reports whether the validator in a seat is behind by its own word. It talks, but can do no duty.
 func (s *Set) Trails(seat int) bool {
 	peers := s.At(seat)
-	return seat != s.self && len(peers) > 0 && !slices.ContainsFunc(peers, func(p *Peer) bool { return !p.Trails })
+	return seat != s.self && len(peers) > 0 && !slices.ContainsFunc(peers, func(p *Peer) bool { return !p.trails })
 }
 
 // NoteAttendance takes the sorted names that the newest block leaves out. Everyone else has caught up.
 func (s *Set) NoteAttendance(absent []string) {
 	for _, p := range s.all {
-		if p.Trails && p.Seat >= 0 {
-			_, p.Trails = slices.BinarySearch(absent, s.members.Members()[p.Seat].Name)
+		if p.trails && p.Seat >= 0 {
+			_, isAbsent := slices.BinarySearch(absent, s.members.Members()[p.Seat].Name)
+			s.SetTrails(p, isAbsent)
 		}
 	}
 }

@@ -57,6 +57,7 @@ func (w *Watcher) OnEcho(h *height.Height, p *peerset.Peer, echo *wire.Echo) {
 		if p.OnEcho(echo.Number); p.Seat >= 0 {
 			w.proof.trip = w.Uptime() - p.FreshAsOf
 		}
+		w.onNews()
 		w.NoteHeight(h, p, echo.Height)
 	case !w.Affords(p, peerset.CostOfMessage):
 	case len(p.Keys) > 0:

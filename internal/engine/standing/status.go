@@ -61,7 +61,7 @@ func (w *Watcher) OnStatus(h *height.Height, p *peerset.Peer, status *wire.Statu
 	if !status.Ask {
 		w.Recovery.OnReply(p, status)
 	}
-	p.Trails = Trails(status.Position.Height, h.Number)
+	w.Peers.SetTrails(p, Trails(status.Position.Height, h.Number))
 	w.Sync.OnStatus(p.ID, status, w.Sync.PowerOf(h.Parent, p.Keys))
 	w.Weigh(h)
 	return isGreeting

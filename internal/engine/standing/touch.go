@@ -40,6 +40,17 @@ type Touch struct {
 	lost            bool
 	// lostAt is when the node last lost touch.
 	lostAt time.Duration
+	// hearing is the last count of who has spoken. While the node is lost, that is needed after every message.
+	hearing hearing
+}
+
+// A hearing says whether a third of the power has spoken, and whether provably since the loss of touch.
+type hearing struct {
+	// It holds for these, until a peer says something new.
+	height            uint64
+	heardFrom, lostAt time.Duration
+
+	isLevel, isFresh bool
 }
 
 // AskedAtOnce is how many peers a node asks where they stand.
@@ -169,16 +180,27 @@ func (t *Touch) isLevel(p *peerset.Peer, height uint64) bool {
 	return p.HeardAt > t.heardFrom && vouches(p, height)
 }
 
-func (t *Touch) hearsEnough(height uint64) bool {
-	return t.hearsAThird(func(p *peerset.Peer) (counts, suffices bool) {
-		return t.isLevel(p, height) && t.isFresh(p), p.Current
-	})
+// Heard takes any message of a peer.
+func (t *Touch) Heard(p *peerset.Peer, now time.Duration) {
+	if p.HeardAt <= t.heardFrom {
+		t.hearing = hearing{}
+	}
+	p.Heard(now)
 }
 
-// mayReturn reports whether the node is in touch, or would be if those whom it hears returned an echo.
-func (t *Touch) mayReturn(height uint64) bool {
-	return !t.lost || t.hearsAThird(func(p *peerset.Peer) (counts, suffices bool) { return t.isLevel(p, height), true })
+func (t *Touch) hear(height uint64) *hearing {
+	if h := &t.hearing; h.height != height || h.heardFrom != t.heardFrom || h.lostAt != t.lostAt {
+		*h = hearing{height: height, heardFrom: t.heardFrom, lostAt: t.lostAt}
+		h.isLevel = t.hearsAThird(func(p *peerset.Peer) (counts, suffices bool) { return t.isLevel(p, height), true })
+		h.isFresh = t.hearsAThird(func(p *peerset.Peer) (counts, suffices bool) { return t.isLevel(p, height) && t.isFresh(p), p.Current })
+	}
+	return &t.hearing
 }
+
+func (t *Touch) hearsEnough(height uint64) bool { return t.hear(height).isFresh }
+
+// mayReturn reports whether the node is in touch, or would be if those whom it hears returned an echo.
+func (t *Touch) mayReturn(height uint64) bool { return !t.lost || t.hear(height).isLevel }
 
 // hearsAThird lets one peer suffice only for a follower.
 func (t *Touch) hearsAThird(judge func(*peerset.Peer) (counts, suffices bool)) bool {

@@ -123,6 +123,12 @@ func (w *Watcher) OnRound(h *height.Height, afterSkip bool, now time.Duration) {
 // OnSkipped takes this validator's own skip.
 func (w *Watcher) OnSkipped() { w.touch.Skipped(w.Uptime()) }
 
+// OnHeard takes any message of a peer.
+func (w *Watcher) OnHeard(p *peerset.Peer) { w.touch.Heard(p, w.Uptime()) }
+
+// onNews has the peers' words counted again when they are next needed.
+func (w *Watcher) onNews() { w.touch.hearing, w.proof.isCounted = hearing{}, false }
+
 // NoteHeight takes a sign that a peer has reached the height with some number.
 func (w *Watcher) NoteHeight(h *height.Height, p *peerset.Peer, number uint64) {
 	if number > h.Number && number > p.Claimed {
@@ -134,6 +140,7 @@ func (w *Watcher) NoteHeight(h *height.Height, p *peerset.Peer, number uint64) {
 
 // Weigh works out afresh whether the node is behind. It follows every change in the height, the links or the peers' answers.
 func (w *Watcher) Weigh(h *height.Height) {
+	w.onNews()
 	view := View{
 		Height: h.Number, HeadTime: h.Parent.Time, Seated: h.Self >= 0,
 		Replaying: w.isReplaying(h), Doubts: w.Sync.Doubts(h.Parent), Halted: w.IsHalted(h.Parent),

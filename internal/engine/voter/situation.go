@@ -3,6 +3,7 @@ package voter
 import (
 	"time"
 
+	"harbor/chain"
 	"harbor/internal/consensus"
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/roundblock"
@@ -22,12 +23,7 @@ func (v *Voter) situation(h *height.Height, now time.Duration) consensus.Situati
 
 // awaitsRoll reports whether answers for R1 and R2 are missing that this node's own links cannot bring.
 func (v *Voter) awaitsRoll(h *height.Height) bool {
-	var linked uint64
-	for seat, member := range h.Set.Members() {
-		if seat == h.Self || len(v.Peers.At(seat)) > 0 {
-			linked += member.Power
-		}
-	}
+	linked := h.Set.Power() - v.Peers.Away().Unlinked
 	// In a halt the answers that R4 asks for may never come, and R7 needs this node's skips.
 	mustSkip := v.Seat.Restart.HasLostData() && v.IsHalted(h.Parent)
 	return !h.Set.IsQuorum(linked) && v.Seat.Restart.Unanswered(h.Set) && !mustSkip
@@ -36,9 +32,13 @@ func (v *Voter) awaitsRoll(h *height.Height) bool {
 // othersSkip counts the validators that are gone with those that skip, since no quorum can then form. A leader
 // cannot know whom carriers take its block to, so it gives up for want of links only if it has no more than a third.
 func (v *Voter) othersSkip(h *height.Height, now time.Duration) bool {
-	power := h.Tally.Power(h.Skip())
-	if power == 0 {
+	power, away := h.Tally.Power(h.Skip()), v.Peers.Away()
+	switch {
+	case power == 0 || !h.Set.IsOverThird(power+away.Unlinked+away.Trailing):
 		return false
+	case h.Set.IsOverThird(power) || h.Signed(chain.KindSkip):
+		// Once this validator has skipped, the rules no longer ask.
+		return true
 	}
 	var unlinked, gone uint64
 	for seat, member := range h.Set.Members() {
