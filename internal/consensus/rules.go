@@ -194,7 +194,7 @@ type Presence uint8
 const (
 	// Present is the usual case.
 	Present Presence = iota
-	// Quiet means that it has sent nothing since a round in which all others spoke.
+	// Quiet means that it has sent nothing since a round in which it should have spoken.
 	Quiet
 	// Gone means that there is no link to it, or that it has itself skipped this round.
 	Gone

@@ -28,8 +28,8 @@ func (r *Rules) wait() time.Duration {
 	return min(wait, maxWait)
 }
 
-// SkipTook is how long this validator has waited for half of the power to join its skip, or 0. Skips go straight
-// to everyone, so no round can be quicker than that. A wait for the rest of a quorum may be an outage instead.
+// SkipTook is how long this validator has waited for half of the power to join its skip, or 0. That takes one
+// crossing, so no round can be quicker. A wait for the rest of a quorum may be an outage instead.
 func (r *Rules) SkipTook(now time.Duration) time.Duration {
 	if r.current.skippedAt == 0 {
 		return 0
@@ -83,7 +83,7 @@ func (r *Rules) deadline(s Situation) time.Duration {
 		return 0
 	case s.Leader == Quiet:
 		// Leaders that fell silent together share one wait.
-		return s.QuietSince + s.RoundTrip + r.Patience/2
+		return s.QuietSince + s.RoundTrip/2 + r.Patience/2
 	default:
 		return min(proposalAt, max(begun, s.HeardAt)+r.Beat) + wait
 	}

@@ -82,6 +82,8 @@ type Round struct {
 	// FirstSkip is when a skip for this round was first seen, and GivesUpAt when this validator will
 	// send its own. Either may be 0.
 	FirstSkip, GivesUpAt time.Duration
+	// Stuck means that this validator has had to repeat its skip.
+	Stuck bool
 
 	// putOff is a prepare certificate that came without its block, past voted.KeptRounds.
 	putOff *chain.Certificate
@@ -105,6 +107,21 @@ func (h *Height) Skip() chain.Statement {
 func (h *Height) HasSkipped(seat int) bool {
 	_, skipped := h.Tally.Vote(h.Skip(), seat)
 	return skipped
+}
+
+// ComingRounds is how many later rounds' leaders collect a round's skips. With 30% of the power down, all four are
+// down in under one round of a hundred.
+const ComingRounds = 4
+
+// ComingLeaders returns the leaders of those rounds, each once.
+func (h *Height) ComingLeaders() []int {
+	seats := make([]int, 0, ComingRounds)
+	for ahead := range uint32(ComingRounds) {
+		if seat := h.Schedule.Leader(h.Round.Round + 1 + ahead); !slices.Contains(seats, seat) {
+			seats = append(seats, seat)
+		}
+	}
+	return seats
 }
 
 // CommittedParent reports whether a validator was among the parent's signers, and whether its commit is here.

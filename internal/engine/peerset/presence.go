@@ -11,25 +11,19 @@ import (
 	"harbor/internal/p2p/peer"
 )
 
-// NoteSkipped ends a round in which every live validator should have spoken since the first skip, or
-// has skipped it. A quorum has, though its certificate may overtake the last few. So if this node has not heard from
-// over half of the power, silence shows only that it is cut off.
-func (s *Set) NoteSkipped(firstSkip, now time.Duration, skipped func(seat int) bool) {
-	var heard uint64
-	for seat, member := range s.members.Members() {
-		if seat == s.self || slices.ContainsFunc(s.At(seat), func(p *Peer) bool { return p.HeardAt >= firstSkip }) {
-			heard += member.Power
+// Miss takes a validator that should have spoken to everyone since one uptime, and counts it as quiet if it has not.
+func (s *Set) Miss(seat int, since, now time.Duration) {
+	for _, p := range s.At(seat) {
+		if p.HeardAt < since && p.quietSince == 0 {
+			// Where the skips themselves were slow, its own may well be on its way.
+			p.quietSince = max(since, now-pace.LongestTrip)
 		}
 	}
-	if heard <= s.members.Power()/2 {
-		return
-	}
-	for _, p := range s.all {
-		if p.HeardAt < firstSkip && p.quietSince == 0 && (p.Seat < 0 || !skipped(p.Seat)) {
-			// Where the skips themselves were slow, the last may well be on their way.
-			p.quietSince = max(firstSkip, now-pace.LongestTrip)
-		}
-	}
+}
+
+// HasSpoken reports whether a seat is this node's own, or its link has brought a message since an uptime.
+func (s *Set) HasSpoken(seat int, since time.Duration) bool {
+	return seat == s.self || slices.ContainsFunc(s.At(seat), func(p *Peer) bool { return p.HeardAt >= since })
 }
 
 // Vouch takes a sign of a validator's life that another has brought.

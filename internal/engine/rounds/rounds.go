@@ -7,6 +7,7 @@
 package rounds
 
 import (
+	"slices"
 	"time"
 
 	"harbor/chain"
@@ -116,14 +117,27 @@ func (p *Planner) OpenRound(h *height.Height, now time.Duration) {
 // OnSkipped learns from the round of h, which a quorum has skipped.
 func (p *Planner) OnSkipped(h *height.Height, now time.Duration) {
 	round := h.Round
-	if round.FirstSkip != 0 {
-		// One that was a round ahead sent its skip before that.
-		p.Peers.NoteSkipped(round.FirstSkip, now, h.HasSkipped)
-	}
+	p.missLeaders(h, now)
 	if round.Block.IsOpen() && p.Peers.IsPresent(h.Schedule.Leader(round.Round)) {
 		h.Failed++
 	}
 	p.Peers.Judge(round.Block.Stream().Chores(), now)
+}
+
+// missLeaders notes which leaders were silent while the round of h was skipped. The live ones have sent everyone
+// their skip or the certificate. If none was heard, that shows only that this node is cut off.
+func (p *Planner) missLeaders(h *height.Height, now time.Duration) {
+	since, leaders := h.Round.FirstSkip, h.ComingLeaders()
+	if since == 0 || !slices.ContainsFunc(leaders, func(seat int) bool { return p.Peers.HasSpoken(seat, since) }) {
+		return
+	}
+	if h.Round.Block.Stream().HeardAt == 0 && h.Round.Block.Proposal() == nil {
+		leaders = append(leaders, h.Schedule.Leader(h.Round.Round))
+	}
+	// One that was a round ahead sent its skip before that.
+	for _, seat := range slices.DeleteFunc(leaders, h.HasSkipped) {
+		p.Peers.Miss(seat, since, now)
+	}
 }
 
 // Took returns the time from when the final block of h was due until now, or 0 if the node only caught up on it.

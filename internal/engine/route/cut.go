@@ -111,7 +111,7 @@ func (r *Router) CarrySkip(h *height.Height, few peerset.Audience) {
 		return
 	}
 	if vote, skipped := h.Tally.Vote(h.Skip(), h.Self); skipped {
-		r.sendOnward(h, few, &wire.Vote{Vote: vote}, slices.DeleteFunc(comingLeaders(h), h.HasSkipped))
+		r.sendOnward(h, few, &wire.Vote{Vote: vote}, slices.DeleteFunc(h.ComingLeaders(), h.HasSkipped))
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package route decides who is sent each vote and certificate. It decides nothing about what is signed.
 //
 //	A prepare or commit   goes to the round's leader and collectors, and a commit also to the next leader
-//	A skip                goes to everyone, after the validator's lock has gone to the next leader
+//	A skip                goes to the round's leader and the next four, who send everyone its certificate (skip.go)
 //	A certificate         goes to those who have asked for it with a vote or a status
 //
 // A peer that shows what it lacks is sent that again (resend.go). Where a link is cut, all of these go through a
@@ -78,40 +78,16 @@ func (r *Router) Attend(h *height.Height, leader int) {
 	}
 }
 
-// lockHolders is how many peers besides the next leader get a skipping validator's lock. From all to all, a lock would
-// weigh as much as several full blocks. If many hold it, a few each reach the rest.
-const lockHolders = 8
-
-// BriefNextLeader sends what the next round's leader needs ahead of the skips, since it starts as soon as they add up.
-func (r *Router) BriefNextLeader(h *height.Height) {
-	next := h.Schedule.Leader(h.Round.Round + 1)
-	r.Attend(h, next)
-	if lock := h.Lock(); lock != nil {
-		few := r.Peers.Spread(lockHolders, func(p *peerset.Peer) bool { return p.Seat != next })
-		r.sendCertificate(append(r.Peers.ToSeat(next), peerset.To(few...)...), lock)
-	}
-}
-
 // ShowLock sends this validator's lock to the round's leader, which would otherwise waste its round on a new block.
 func (r *Router) ShowLock(h *height.Height) { r.sendCertificate(r.Peers.ToSeat(h.Leader()), h.Lock()) }
 
-// SendSkip sends this validator's skip to some peers, and through its carriers to the coming leaders of h.
-func (r *Router) SendSkip(h *height.Height, to peerset.Audience, skip *wire.Vote) {
-	r.Out.Send(outbox.Vote, to, &wire.Message{Vote: skip})
-	r.sendRound(h, skip.Vote, 0, comingLeaders(h)...)
-}
-
-// comingLeaders returns those of the next few rounds, who need this one's skips most.
-func comingLeaders(h *height.Height) []int {
-	seats := make([]int, 4)
-	for ahead := range seats {
-		seats[ahead] = h.Schedule.Leader(h.Round.Round + 1 + uint32(ahead))
-	}
-	return seats
-}
-
-// Publish passes on a certificate that is news here. Skips have no collectors, so theirs go to carriers as well as riders.
+// Publish passes on a certificate that is news here. One of skips goes to carriers as well as riders, since its
+// collectors may all be on this side of a cut.
 func (r *Router) Publish(h *height.Height, certificate *chain.Certificate) {
+	if r.tellsAll(h, certificate) {
+		r.sendCertificate(r.Peers.Everyone(), certificate)
+		return
+	}
 	r.Out.Post(h.Round.Route.Publish(certificate, h.Tally))
 	to := r.Carrier.For(carry.Nobody, sizeOf(certificate), r.Uptime())
 	if certificate.Kind == chain.KindSkip {

@@ -188,8 +188,7 @@ func (v *Voter) accept(h *height.Height, certificate *chain.Certificate) {
 	if moves {
 		v.enterRound(h)
 	}
-	// Peers take whoever is silent through a skipped round for dead, until its next word.
-	if moves && !skipped && v.Seat.TakesPart(h) {
+	if moves && !skipped && wire.SkipsGoToAll(h.Parent.Rules) && v.Seat.TakesPart(h) {
 		v.Standing.Announce(h, v.Peers.Everyone())
 	}
 	// A lock may come after this validator's skip.

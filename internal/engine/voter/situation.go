@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"harbor/chain"
@@ -15,7 +16,7 @@ func (v *Voter) situation(h *height.Height, now time.Duration) consensus.Situati
 	block, maySign := h.Round.Block, v.Seat.MaySign(h)
 	return consensus.Situation{
 		Now: now, Clock: v.Now(), MaySign: maySign, AwaitsRoll: !maySign && v.awaitsRoll(h), CanBuild: v.Builder.CanBuild(h),
-		OthersSkip: v.othersSkip(h, now), HalfSkips: h.Tally.Power(h.Skip()) > h.Set.Power()/2,
+		OthersSkip: v.othersSkip(h, now), HalfSkips: halfSkips(h),
 		MayLackLock: len(v.Seat.AwaitedLocks(h)) > 0, Leader: presence, QuietSince: quietSince, RoundTrip: v.Rider.TripTo(h.Leader()), HeardAt: block.Stream().HeardAt,
 		WorkedAt: block.WorkedAt(now), Building: v.Builder.Builds(h), Built: block.Built(),
 	}
@@ -52,6 +53,23 @@ func (v *Voter) othersSkip(h *height.Height, now time.Duration) bool {
 		gone = 0
 	}
 	return h.Set.IsOverThird(power + gone)
+}
+
+// halfSkips reports whether half of the validators seem to have skipped. One that is not sent all skips goes by those of
+// the coming leaders. Like the leaders of blocks, they are drawn by power, so the faulty are seldom most of them.
+func halfSkips(h *height.Height) bool {
+	if !h.Signed(chain.KindSkip) {
+		return false
+	}
+	if h.Tally.Power(h.Skip()) > h.Set.Power()/2 {
+		return true
+	}
+	leaders := h.ComingLeaders()
+	if h.Leads() || slices.Contains(leaders, h.Self) {
+		return false
+	}
+	half := len(leaders) / 2
+	return len(slices.DeleteFunc(leaders, h.HasSkipped)) <= half
 }
 
 func (v *Voter) leaderPresence(h *height.Height, now time.Duration) (_ consensus.Presence, quietSince time.Duration) {

@@ -13,9 +13,12 @@
 package voter
 
 import (
+	"slices"
+
 	"harbor/chain"
 	"harbor/internal/engine/carry"
 	"harbor/internal/engine/height"
+	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/part"
 	"harbor/internal/engine/peerset"
@@ -25,6 +28,7 @@ import (
 	"harbor/internal/engine/verify"
 	"harbor/internal/engine/voting"
 	"harbor/internal/engine/voting/voted"
+	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
 )
 
@@ -184,14 +188,20 @@ func (v *Voter) cast(h *height.Height, statement chain.Statement) {
 func (v *Voter) skip(h *height.Height) {
 	v.Router.BriefNextLeader(h)
 	v.Standing.OnSkipped()
-	v.sign(h, h.Skip(), func(vote chain.Vote) { v.Router.SendSkip(v.position, v.Peers.Everyone(), &wire.Vote{Vote: vote}) })
+	to := v.Router.SkipAudience(h)
+	v.sign(h, h.Skip(), func(vote chain.Vote) { v.Router.SendSkip(v.position, to, &wire.Vote{Vote: vote}) })
 }
 
-// repeat is the last part of C5: a round that will not end has lost messages somewhere.
+// repeat is the last part of C5: a round that will not end has lost messages somewhere, or has no honest collector.
 func (v *Voter) repeat(h *height.Height) {
+	h.Round.Stuck = true
 	v.OnStuck(h)
 	few := peerset.To(v.Peers.Spread(standing.AskedAtOnce, func(*peerset.Peer) bool { return true })...)
+	collectors := slices.DeleteFunc(v.Router.SkipAudience(h), func(id peer.ID) bool { return slices.Contains(few, id) })
 	v.Standing.Ask(h, few)
-	v.sign(h, h.Skip(), func(vote chain.Vote) { v.Router.SendSkip(v.position, few, &wire.Vote{Vote: vote, Subscribe: true}) })
+	v.sign(h, h.Skip(), func(vote chain.Vote) {
+		v.Out.Send(outbox.Vote, collectors, &wire.Message{Vote: &wire.Vote{Vote: vote}})
+		v.Router.SendSkip(v.position, few, &wire.Vote{Vote: vote, Subscribe: true})
+	})
 	v.Router.CarrySkip(h, few)
 }

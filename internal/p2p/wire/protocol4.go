@@ -23,6 +23,10 @@ type Closings struct {
 	Closings []chain.Closing `max:"512"`
 }
 
+// SkipsGoToAll reports whether a ledger on some rules may have validators of release 0.3. Those collect skips for nobody
+// else, and take whoever is silent through a skipped round for dead. So there each validator sends everyone its skip, or a Status.
+func SkipsGoToAll(rules uint32) bool { return rules < chain.ProvenRules }
+
 // ForProtocol4 returns what a peer of release 0.3 is sent in place of an encoded message, or nil for nothing.
 // Such a peer takes a kind that it does not know for a forgery, and drops the link.
 func ForProtocol4(raw []byte) []byte {
