@@ -44,6 +44,9 @@ type cluster struct {
 	loses  func(letter, *wire.Message) bool
 	origin func() (ledger.Rules, *chain.Genesis, *state.Tree)
 	salt   uint32
+	// stalled are the pairs whose last letter was lost. While slow is set there are none, as if readers were only late.
+	stalled map[[2]int]bool
+	slow    bool
 	// checkpoint is given to the members that start from now on.
 	checkpoint *light.Checkpoint
 	liable     light.Liable
@@ -208,6 +211,10 @@ func (*member) Know([]chain.PublicKey)            {}
 
 func (m *member) Pause(id peer.ID, span time.Duration) { m.paused[id] = m.cluster.now + span }
 
+func (m *member) IsStalled(id peer.ID) bool { return m.cluster.stalled[pairOf(m.index, int(id[0]))] }
+
+func pairOf(a, b int) [2]int { return [2]int{min(a, b), max(a, b)} }
+
 func (m *member) RoundTrip(id peer.ID) time.Duration {
 	if slices.Contains(m.far, int(id[0])) {
 		return 100 * time.Millisecond
@@ -269,7 +276,7 @@ func (c *cluster) step() {
 	}
 	if len(c.letters) > 0 {
 		next := c.letters[0]
-		if c.letters = c.letters[1:]; next.to < len(c.members) && (c.loses == nil || !c.loses(next, c.open(next))) {
+		if c.letters = c.letters[1:]; next.to < len(c.members) && !c.isLost(next) {
 			require.NoError(c.t, c.members[next.to].Receive(idOf(next.from), slices.Clone(next.raw)))
 		}
 		return
@@ -281,6 +288,15 @@ func (c *cluster) step() {
 	}
 	c.now, first.wake = max(c.now, first.wake), time.Hour
 	first.Tick()
+}
+
+func (c *cluster) isLost(l letter) bool {
+	lost := c.loses != nil && c.loses(l, c.open(l))
+	if c.stalled == nil {
+		c.stalled = map[[2]int]bool{}
+	}
+	c.stalled[pairOf(l.from, l.to)] = lost && !c.slow
+	return lost
 }
 
 // glance does for each member that is awake what a node does when it is asked for its status.

@@ -10,6 +10,12 @@ import (
 // IsMember reports whether a peer is still linked, and in the set.
 func (s *Set) IsMember(p *Peer) bool { return p.Seat >= 0 && s.byID[p.ID] == p }
 
+// IsPathBroken reports whether another seat has no link whose far end acknowledges what it is sent. No delay of a
+// process makes it so. It asks the kernel, and so is not for every message.
+func (s *Set) IsPathBroken(seat int) bool {
+	return seat != s.self && !slices.ContainsFunc(s.At(seat), func(p *Peer) bool { return !s.network.IsStalled(p.ID) })
+}
+
 // Holders returns the members that hold any of some keys, each once, but for one peer.
 func (s *Set) Holders(keys []chain.PublicKey, but *Peer) (once Audience) {
 	for _, key := range keys {

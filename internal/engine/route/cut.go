@@ -104,14 +104,15 @@ func (r *Router) Deal(h *height.Height, letters []outbox.Letter) {
 	}
 }
 
-// CarrySkip has a few peers take this validator's skip to the coming leaders whose own it lacks. If links are so
-// cut that nobody hears a quorum skip, and no leader speaks, nobody has a carrier.
+// CarrySkip has a few peers take this validator's skip to the coming leaders to whom its path is broken. If links
+// are so cut that nobody hears a quorum skip, and no leader speaks, nobody has a carrier.
 func (r *Router) CarrySkip(h *height.Height, few peerset.Audience) {
 	if h.Self < 0 || len(few) == 0 {
 		return
 	}
 	if vote, skipped := h.Tally.Vote(h.Skip(), h.Self); skipped {
-		r.sendOnward(h, few, &wire.Vote{Vote: vote}, slices.DeleteFunc(h.ComingLeaders(), h.HasSkipped))
+		isReached := func(seat int) bool { return !r.Peers.IsPathBroken(seat) }
+		r.sendOnward(h, few, &wire.Vote{Vote: vote}, slices.DeleteFunc(h.ComingLeaders(), isReached))
 	}
 }
 

@@ -37,9 +37,13 @@ type Touch struct {
 	judgeAt time.Duration
 	// asked and answered are the power of the waves since the last verdict.
 	asked, answered uint64
+	waves           int
 	lost            bool
 	// lostAt is when the node last lost touch.
 	lostAt time.Duration
+	// collectors were sent this node's skip, and should have acknowledged it by checkAt.
+	collectors []int
+	checkAt    time.Duration
 	// hearing is the last count of who has spoken. While the node is lost, that is needed after every message.
 	hearing hearing
 }
@@ -63,9 +67,10 @@ const (
 	longestStall = 2 * time.Second
 	// youngHead is the age up to which a block shows by itself that the node is in touch.
 	youngHead = 3 * time.Second
-	// With a step a second and the wait for an answer, these name a frozen validator within 15 s.
+	// pollEvery is how long a validator of a stalled ledger may go unheard before it is asked.
 	pollEvery = 7 * time.Second
-	pollSteps = 4
+	// quickWaves is how many may follow each other without a pause.
+	quickWaves = 3
 )
 
 // Progress takes a certificate that has brought the node to a height or a round of it, the age of its head, and
@@ -95,11 +100,20 @@ func (t *Touch) lose(now time.Duration) { t.lost, t.lostAt = true, now }
 // isFresh reports whether a peer's messages are newer than the last loss of touch.
 func (t *Touch) isFresh(p *peerset.Peer) bool { return p.FreshAsOf >= t.lostAt }
 
-// Skipped takes the node's own skip, after which every live validator speaks within a round trip.
-func (t *Touch) Skipped(now time.Duration) {
-	if at := now + t.farthest() + t.Pace.Patience()/4; t.inquiries == 0 && at < t.askAt {
-		t.heardFrom, t.askAt = now-t.Pace.Patience()/2, at
+// Skipped takes the seats that have just been sent the node's own skip.
+func (t *Touch) Skipped(collectors []int, now time.Duration) {
+	t.collectors, t.checkAt = collectors, now+t.farthest()+t.Pace.Patience()/2
+}
+
+// checkPaths begins an inquiry early if a skip has not got through. That it merely has no answer yet is no cause.
+func (t *Touch) checkPaths(alarm *pace.Alarm) {
+	if t.collectors == nil || !alarm.Reached(t.checkAt) {
+		return
 	}
+	if t.inquiries == 0 && t.checkAt < t.askAt && slices.ContainsFunc(t.collectors, t.Peers.IsPathBroken) {
+		t.heardFrom, t.askAt = t.checkAt-t.farthest()-t.Pace.Patience(), t.checkAt
+	}
+	t.collectors = nil
 }
 
 func (t *Touch) farthest() (trip time.Duration) {
@@ -116,6 +130,7 @@ func (t *Touch) Watch(height uint64, alarm *pace.Alarm) []*peerset.Peer {
 	if t.noticeFreeze(alarm.Now); t.lost && t.hearsEnough(height) {
 		t.lost, t.open, t.judgeAt = false, false, 0
 	}
+	t.checkPaths(alarm)
 	if t.judgeAt != 0 {
 		owes := func(p *peerset.Peer) bool { return p.OwesSince != 0 && t.Peers.ByID(p.ID) == p }
 		if slices.ContainsFunc(t.wave, owes) && !alarm.Reached(t.judgeAt) {
@@ -132,7 +147,7 @@ func (t *Touch) Watch(height uint64, alarm *pace.Alarm) []*peerset.Peer {
 			t.heardFrom = t.begunAt
 		}
 		// Those who have spoken are asked too at first, since they may hold the certificate.
-		t.begunAt, t.open, t.asked, t.answered, suits = alarm.Now, true, 0, 0, func(*peerset.Peer) bool { return true }
+		t.begunAt, t.open, t.asked, t.answered, t.waves, suits = alarm.Now, true, 0, 0, 0, func(*peerset.Peer) bool { return true }
 	}
 	// Those who owe an answer come last. Where many are frozen, a wave of mostly those would pass for a cut.
 	if t.wave = t.Peers.Spread(AskedAtOnce, func(p *peerset.Peer) bool { return p.OwesSince == 0 && suits(p) }); len(t.wave) == 0 {
@@ -151,8 +166,8 @@ func (t *Touch) isUnasked(p *peerset.Peer) bool {
 	return p.Seat >= 0 && p.AskedAt < t.begunAt && p.HeardAt <= t.heardFrom
 }
 
-// judge ends a wave. While over a third of those asked answer, the rest may well be there too, and are
-// asked at once. Otherwise the node is lost, and asks on at its leisure.
+// judge ends a wave. While over a third of those asked answer, the rest may well be there too. Otherwise
+// the node is lost. Either way it asks on at its leisure, unless the first answers leave it in doubt.
 func (t *Touch) judge(height uint64, now time.Duration) {
 	for _, p := range t.wave {
 		// The seat of a peer whose link has ended may be that of an earlier set.
@@ -168,7 +183,10 @@ func (t *Touch) judge(height uint64, now time.Duration) {
 	case t.hearsEnough(height):
 		t.lost, t.open = false, false
 	case t.open && t.answered > t.asked/3:
-		t.askAt = now
+		if t.waves++; t.waves < quickWaves && t.answered <= t.asked/3*2 {
+			t.askAt = now
+		}
+		t.askAt = min(t.askAt, now+askEvery)
 	default:
 		if t.asked, t.answered, t.askAt = 0, 0, min(t.askAt, now+askEvery); !t.lost {
 			t.lose(now)
@@ -221,21 +239,22 @@ func (t *Touch) hearsAThird(judge func(*peerset.Peer) (counts, suffices bool)) b
 	return set.IsOverThird(power)
 }
 
-// Unheard returns some validators to ask that have not spoken since an overdue block was due, or for pollEvery.
-// Watch would find the frozen ones only by chance. Once the ledger has stalled, pollSteps calls reach them all.
-func (t *Touch) Unheard(due, now time.Duration, stalled bool) []*peerset.Peer {
-	if !t.WholeSet {
+// Unheard returns a few validators of a stalled ledger to ask, who have not spoken since its block was due, or for
+// pollEvery. Watch would find the frozen ones only by chance. Those who have been left alone longest come first.
+func (t *Touch) Unheard(due, now time.Duration) []*peerset.Peer {
+	// Out of touch, Watch asks that many each second anyway.
+	if !t.WholeSet || t.lost {
 		return nil
 	}
-	count, since := AskedAtOnce, max(due, now-pollEvery)
-	if stalled {
-		count = (t.Peers.Members().Len() + pollSteps - 1) / pollSteps
-	}
-	// Out of touch, Watch asks that many each second anyway.
-	if t.lost {
-		count = max(count-AskedAtOnce, 0)
-	}
-	unheard := t.Peers.Spread(count, func(p *peerset.Peer) bool { return max(p.HeardAt, p.AskedAt, p.PolledAt) < since })
+	metAt := func(p *peerset.Peer) time.Duration { return max(p.HeardAt, p.AskedAt, p.PolledAt) }
+	unheard := slices.DeleteFunc(slices.Clone(t.Peers.All()), func(p *peerset.Peer) bool { return p.Seat < 0 || metAt(p) >= max(due, now-pollEvery) })
+	// Among those unheard in this stall, each node starts after its own seat, so that not all ask the same.
+	seats := t.Peers.Members().Len()
+	turnOf := func(p *peerset.Peer) int { return (p.Seat - t.Peers.Self() + seats) % seats }
+	slices.SortStableFunc(unheard, func(a, b *peerset.Peer) int {
+		return cmp.Or(cmp.Compare(max(metAt(a), due), max(metAt(b), due)), cmp.Compare(turnOf(a), turnOf(b)))
+	})
+	unheard = unheard[:min(len(unheard), AskedAtOnce)]
 	for _, p := range unheard {
 		p.PolledAt, p.OwesSince = now, cmp.Or(p.OwesSince, now)
 	}

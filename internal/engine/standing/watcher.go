@@ -108,7 +108,7 @@ func (w *Watcher) OnHeight(h *height.Height, now time.Duration) {
 
 // OnRound takes a round that is about to be opened. afterSkip means that it is not the first here at its height.
 func (w *Watcher) OnRound(h *height.Height, afterSkip bool, now time.Duration) {
-	// This is how long after the round's start the node asks around, unless it has skipped sooner.
+	// This is how long after the round's start the node asks around, unless a skip has shown a broken path sooner.
 	overdueAfter := 5 * w.Pace.LedgersPatience()
 	if h.Self < 0 {
 		overdueAfter = 2 * w.Pace.LedgersPatience()
@@ -121,7 +121,9 @@ func (w *Watcher) OnRound(h *height.Height, afterSkip bool, now time.Duration) {
 }
 
 // OnSkipped takes this validator's own skip.
-func (w *Watcher) OnSkipped() { w.touch.Skipped(w.Uptime()) }
+func (w *Watcher) OnSkipped(h *height.Height) {
+	w.touch.Skipped(append(h.ComingLeaders(), h.Leader()), w.Uptime())
+}
 
 // OnHeard takes any message of a peer.
 func (w *Watcher) OnHeard(p *peerset.Peer) { w.touch.Heard(p, w.Uptime()) }
@@ -212,10 +214,9 @@ func (w *Watcher) Poll(h *height.Height, alarm *pace.Alarm) (ask peerset.Audienc
 	if p := w.Peers.Next(func(*peerset.Peer) bool { return true }); p != nil {
 		ask = peerset.To(p)
 	}
-	// While the round still has time, most who are unheard merely have nothing to say.
 	stalled := w.IsStalled(h)
-	if stalled || alarm.Now >= h.Due+gap && h.Round.GivesUpAt == 0 {
-		ask = append(ask, peerset.To(w.touch.Unheard(h.Due, alarm.Now, stalled)...)...)
+	if stalled {
+		ask = append(ask, peerset.To(w.touch.Unheard(h.Due, alarm.Now)...)...)
 	}
 	if stalled && w.Seat.IsFollower() && len(w.Peers.All()) < peerset.FollowerLinks/2 {
 		w.Dialer.Dial()

@@ -45,7 +45,7 @@ type Builder interface {
 type Standing interface {
 	Announce(*height.Height, peerset.Audience)
 	Ask(*height.Height, peerset.Audience)
-	OnSkipped()
+	OnSkipped(*height.Height)
 }
 
 // A Voter is one node's part in consensus. Outside the set it only counts.
@@ -187,7 +187,7 @@ func (v *Voter) cast(h *height.Height, statement chain.Statement) {
 
 func (v *Voter) skip(h *height.Height) {
 	v.Router.BriefNextLeader(h)
-	v.Standing.OnSkipped()
+	v.Standing.OnSkipped(h)
 	to := v.Router.SkipAudience(h)
 	v.sign(h, h.Skip(), func(vote chain.Vote) { v.Router.SendSkip(v.position, to, &wire.Vote{Vote: vote}) })
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"math"
 	"time"
+
+	"harbor/internal/p2p/peer"
 )
 
 // This file is what TCP makes of an exam's cuts, losses and thin links. The cuts of a storm are the mesh's,
@@ -23,6 +25,8 @@ type stall struct {
 	// Until openUntil, the room that is left in the window still goes out.
 	openUntil time.Duration
 	room      int
+	// sentAt is when bytes last went out.
+	sentAt time.Duration
 	// waiting are the rest, with so many bytes.
 	waiting []func()
 	bytes   int
@@ -48,11 +52,27 @@ func (e *end) stalls(bytes int, retry func()) bool {
 		e.resendAfter(wait, w.linkDeadline())
 	}
 	s := e.stall
-	if s.room -= bytes; s.room >= 0 && len(s.waiting) == 0 && w.now < s.openUntil && !w.drops(from, to) {
+	if s.room -= bytes; s.room >= 0 || s.sentAt == 0 {
+		s.sentAt = w.now
+	}
+	if s.room >= 0 && len(s.waiting) == 0 && w.now < s.openUntil && !w.drops(from, to) {
 		return false
 	}
 	s.waiting, s.bytes = append(s.waiting, retry), s.bytes+bytes
 	return true
+}
+
+// IsStalled implements peerset.Network. Like a kernel, it knows of an exam's cut only once it has sent something across.
+func (p *process) IsStalled(id peer.ID) bool {
+	e, w := p.endTo(id), p.world
+	if e == nil {
+		return true
+	}
+	far := e.far.owner.node
+	if s := e.stall; s != nil {
+		return w.now >= min(s.openUntil, s.sentAt+2*oneWay(p.node, far)+peer.AckDelay)
+	}
+	return w.mesh.isCut(p.node, far) || w.mesh.isCut(far, p.node)
 }
 
 // resendAfter tries a stalled link at gaps that double, so a link may stay silent long after its cut has ended.

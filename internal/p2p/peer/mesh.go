@@ -173,6 +173,16 @@ func (m *Mesh) Queued(id ID) int {
 	return 0
 }
 
+// AckDelay is how long a peer's machine may hold back an acknowledgement.
+const AckDelay = 50 * time.Millisecond
+
+// IsStalled reports whether id's machine is late to acknowledge what was sent to it. That tells a broken path from a
+// slow or frozen process, whose kernel still answers. Where the system cannot tell, it is always true.
+func (m *Mesh) IsStalled(id ID) bool {
+	l := m.link(id)
+	return l == nil || isStalled(l.socket.raw)
+}
+
 // Nearby is a difference between round trips that is too small to choose a peer by.
 const Nearby = 15 * time.Millisecond
 

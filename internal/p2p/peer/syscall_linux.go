@@ -30,10 +30,25 @@ func transfer(call, fd uintptr, data []byte) (int, error) {
 
 // isUnacknowledged reports whether TCP is trying again, and has heard nothing for a span. TCP_USER_TIMEOUT
 // would say the same of a peer that answers every probe and only does not read, which is how a link is paused.
-func isUnacknowledged(raw syscall.RawConn, span time.Duration) (stuck bool) {
+func isUnacknowledged(raw syscall.RawConn, span time.Duration) bool {
+	info := tcpInfo(raw)
+	return info != nil && (info.Retransmits > 0 || info.Probes > 0) && int64(info.Last_ack_recv) >= span.Milliseconds()
+}
+
+// isStalled does not wait for TCP to try again, which takes 200 ms more than a round trip.
+func isStalled(raw syscall.RawConn) bool {
+	info := tcpInfo(raw)
+	if info == nil || info.Retransmits > 0 {
+		return true
+	}
+	return info.Unacked > 0 && time.Duration(info.Last_data_sent)*time.Millisecond >= time.Duration(info.Rtt)*time.Microsecond+AckDelay
+}
+
+func tcpInfo(raw syscall.RawConn) (info *unix.TCPInfo) {
 	_ = raw.Control(func(fd uintptr) { // It fails only if the socket is closed, which its reader sees.
-		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		stuck = err == nil && (info.Retransmits > 0 || info.Probes > 0) && int64(info.Last_ack_recv) >= span.Milliseconds()
+		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = got
+		}
 	})
-	return stuck
+	return info
 }

@@ -29,6 +29,8 @@ func TestAPeerThatOnlyDoesNotReadIsNotCutOffAndOneThatHearsNothingIs(t *testing.
 	await(t, "the cut shows", func() bool { return isUnacknowledged(n.link(deaf.ID()).socket.raw, 10*span) })
 	require.Positive(t, n.Queued(paused.ID()))
 	await(t, "the pause does not", func() bool { return !isUnacknowledged(n.link(paused.ID()).socket.raw, span) })
+	require.True(t, n.IsStalled(deaf.ID()))
+	await(t, "a peer that only does not read is not stalled", func() bool { return !n.IsStalled(paused.ID()) })
 
 	// Only a link beyond loopback is ended for it.
 	for peer, want := range map[*node]bool{paused: false, deaf: true} {
