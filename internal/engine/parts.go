@@ -62,7 +62,7 @@ func (e *Engine) assemble() {
 		Clock: c.Clock, Domain: c.Genesis.Domain, Peers: peerset.New(c.Network, c.Salt), Out: outbox.New(c.Network, c.Background),
 		Pace: pace.New(), Background: c.Background, Work: c.Work, Log: c.Log, Fail: e.fail,
 	}
-	rider := &carry.Rider{Peers: env.Peers, Pace: env.Pace}
+	rider := &carry.Rider{Peers: env.Peers, Pace: env.Pace, Work: env.Work}
 	e.env, e.tallies, e.Door = env, new(voting.Tallies), &Door{genesis: c.Genesis, clock: c.Clock}
 	e.window = &flow.Window{Gauge: flow.Gauge{Uptime: env.Uptime}, Peers: env.Peers, Pace: env.Pace, Cores: c.Cores}
 	e.window.Start()

@@ -1,5 +1,5 @@
-// Package carry is the way round a cut. A validator that does not hear a round's leader asks a few peers
-// who has, and rides with the first to show the leader's signed word. That carrier passes on the parts,
+// Package carry is the way round a cut. A validator whose path to a round's leader is broken asks a few peers
+// who has heard it, and rides with the first to show the leader's signed word. That carrier passes on the parts,
 // proposals and certificates that the rider would miss, and takes its votes and transactions the other way.
 //
 // All that is carried is signed by its author, and checked at each step. So a carrier can only delay, and
@@ -16,6 +16,7 @@ import (
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/trace"
 	"harbor/internal/p2p/wire"
 )
 
@@ -53,6 +54,7 @@ func signOf(word *wire.Brought) sign {
 type Rider struct {
 	Peers *peerset.Set
 	Pace  *pace.Pace
+	Work  *trace.Work
 
 	// carriers has the one that was last needed first.
 	carriers []*carrier
@@ -87,6 +89,10 @@ type search struct {
 	wanted  sign
 	waves   int
 	againAt time.Duration
+	// probed is what the leader itself has been asked for. The path to it is next looked at by checkAt, until it isBroken.
+	probed   sign
+	checkAt  time.Duration
+	isBroken bool
 }
 
 // Enter starts a round, and returns the letters that renew or end the rides.
@@ -211,43 +217,6 @@ func (r *Rider) Vouch(seat int, now time.Duration) {
 	if r.silent = forget(r.silent, r.keyOf(seat)); seat != r.Peers.Self() && len(r.Peers.At(seat)) == 0 {
 		r.cutUntil = now + rideLasts*r.Pace.Period()
 	}
-}
-
-// Seek asks a few more peers for the leader, if its first part, its next or its proposal is overdue. Those were
-// due at three uptimes, and the first may be pace.Never.
-func (r *Rider) Seek(firstAt, nextAt, proposalAt time.Duration, alarm *pace.Alarm) []outbox.Letter {
-	s, slack, wanted := &r.search, r.Pace.Patience()/2, nothing
-	isTrusted := func(c *carrier) bool { return !r.isDoubted(c.Peer) }
-	switch heard := max(s.direct, s.trusted); {
-	case max(heard, s.brought) == theProposal && heard != nothing:
-	case alarm.Reached(proposalAt + slack):
-		wanted = theProposal
-	case heard != nothing:
-		if alarm.Reached(nextAt + slack) {
-			wanted = aPart
-		}
-	case !r.Peers.IsPresent(s.leader) && (!slices.ContainsFunc(r.carriers, isTrusted) || alarm.Reached(s.begunAt+slack)):
-		wanted = aPart
-	case firstAt != pace.Never && alarm.Reached(firstAt+slack):
-		wanted = aPart
-	}
-	if wanted > s.wanted {
-		s.wanted, s.waves, s.againAt = wanted, 0, 0
-	}
-	if wanted == nothing || !alarm.Reached(s.againAt) {
-		return nil
-	}
-	wave := r.Peers.Spread(askedAtOnce, func(p *peerset.Peer) bool {
-		return p.Seat != s.leader && s.asked[p] < s.wanted && (s.waves > 0 || !r.isDoubted(p))
-	})
-	for _, p := range wave {
-		s.asked[p] = s.wanted
-	}
-	const mostDoublings = 6
-	s.againAt = alarm.Now + r.Peers.Farthest(wave) + slack/2<<min(s.waves, mostDoublings)
-	s.waves++
-	alarm.Set(s.againAt)
-	return []outbox.Letter{outbox.Control.Letter(peerset.To(wave...), &wire.Message{Seek: &wire.Seek{Position: s.position, Proposal: wanted == theProposal}})}
 }
 
 // isDoubted holds for the carriers that failed last, up to a third of the seats.

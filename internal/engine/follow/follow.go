@@ -102,15 +102,13 @@ func (f *Follower) seek(h *height.Height, alarm *pace.Alarm) {
 	}
 	begun, proposalAt := h.Expects(f.Peers.TripTo(h.Leader()), h.Round.Block.WorkedAt(alarm.Now))
 	heardAt := h.Round.Block.Stream().HeardAt
+	expected := carry.Expected{First: begun, Next: heardAt + f.Pace.Beat(), Proposal: proposalAt}
 	if !f.Pace.Greets() {
-		begun = pace.Never
+		expected.First = pace.Never
 	} else if heardAt != 0 {
-		// Helpers have brought a part that left after the greeting.
-		begun = min(begun, heardAt-f.Pace.Retry()/4)
+		expected.First, expected.Overtaken = min(begun, heardAt-f.Pace.Retry()/4), true
 	}
-	questions := f.Rider.Seek(begun, heardAt+f.Pace.Beat(), proposalAt, alarm)
-	f.Work.Seeks.Add(uint64(len(questions)))
-	f.Out.Post(questions...)
+	f.Out.Post(f.Rider.Seek(expected, alarm)...)
 }
 
 // Judge takes the verdict on the round's block, and reports whether one has just been reached. void says why this
