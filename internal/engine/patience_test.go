@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,7 +54,9 @@ func TestASlowNetworkIsNotTakenForACut(t *testing.T) {
 	m := afterSlowSkips(t, 7, 2)
 	c, entered := m.cluster, m.cluster.now
 	c.until(func() bool {
-		return c.isOnItsWay(func(from int, message *wire.Message) bool { return from == m.index && message.Seek != nil })
+		// The leader itself is asked first, which tests the path to it.
+		asked := m.receivers(func(message *wire.Message) bool { return message.Seek != nil })
+		return slices.ContainsFunc(asked, func(to int) bool { return to != c.comingLeader().index })
 	})
 	require.Greater(t, c.now-entered, 1400*time.Millisecond, "half the patience")
 }

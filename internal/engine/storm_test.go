@@ -15,7 +15,6 @@ import (
 )
 
 // A height that is slow for everyone must not make everyone talk to everyone, or it makes the next slower still.
-// Only the first skip of a round does.
 
 const crowd = 40
 
@@ -24,7 +23,7 @@ func stuckInCrowd(t *testing.T) (*cluster, *member) {
 	c := newCluster(t, crowd)
 	c.loses = func(letter, *wire.Message) bool { return true }
 	c.until(func() bool { return len(c.letters) == 0 })
-	return c, c.anyBut(c.leaderOf(0), c.leaderOf(1))
+	return c, c.anyBut(c.leadersOf(0, 8)...)
 }
 
 // receivers returns to whom a member has messages of some kind on their way.
@@ -39,28 +38,87 @@ func (m *member) receivers(isWanted func(*wire.Message) bool) (to []int) {
 
 func holdsCertificate(m *wire.Message) bool { return m.Certificate != nil }
 
-func TestALockGoesWithASkipToTheNextLeaderAndAFew(t *testing.T) {
+// leadersOf returns the members that lead some rounds, each once.
+func (c *cluster) leadersOf(from, to uint32) (leaders []*member) {
+	for round := from; round <= to; round++ {
+		if m := c.leaderOf(round); !slices.Contains(leaders, m) {
+			leaders = append(leaders, m)
+		}
+	}
+	return leaders
+}
+
+func indexesOf(members []*member) (indexes []int) {
+	for _, m := range members {
+		indexes = append(indexes, m.index)
+	}
+	return indexes
+}
+
+func isOwnSkip(m *wire.Message) bool {
+	return m.Vote != nil && m.Vote.Vote.Kind == chain.KindSkip && len(m.Vote.Onward) == 0
+}
+
+func TestALockGoesWithASkipToTheNextLeaderAlone(t *testing.T) {
 	t.Parallel()
 	c, m := stuckInCrowd(t)
 	lock := chain.Statement{Kind: chain.KindPrepare, Position: firstRound, Block: chain.Hash{1}}
 	require.NoError(t, m.hear(c.leaderOf(0).index, &wire.Message{Certificate: c.certify(lock, c.allBut(m)...)}))
 	c.until(func() bool { return m.isCasting(chain.KindSkip) })
-	require.Len(t, m.receivers(holdsCertificate), 9)
-	require.Contains(t, m.receivers(holdsCertificate), c.leaderOf(1).index)
+	require.Equal(t, []int{c.leaderOf(1).index}, m.receivers(holdsCertificate))
 }
 
-func TestASkipGoesToEveryoneOnceAndIsRepeatedToAFew(t *testing.T) {
+func TestASkipGoesToFiveLeadersAndIsRepeatedToNineAndAFew(t *testing.T) {
 	t.Parallel()
 	c, m := stuckInCrowd(t)
 	c.until(func() bool { return m.isCasting(chain.KindSkip) })
-	isSkip := func(message *wire.Message) bool {
-		return message.Vote != nil && message.Vote.Vote.Kind == chain.KindSkip && len(message.Vote.Onward) == 0
-	}
-	require.Len(t, m.receivers(isSkip), crowd-1)
+	require.ElementsMatch(t, indexesOf(c.leadersOf(0, 4)), m.receivers(isOwnSkip))
 	c.letters = nil
-	c.until(func() bool { return len(m.receivers(isSkip)) > 0 })
-	require.Len(t, m.receivers(isSkip), 8)
-	require.Equal(t, m.receivers(isSkip), m.receivers(func(message *wire.Message) bool { return message.Vote != nil && message.Vote.Subscribe }))
+	c.until(func() bool { return len(m.receivers(isOwnSkip)) > 0 })
+	asked := m.receivers(func(message *wire.Message) bool { return message.Vote != nil && message.Vote.Subscribe })
+	require.Len(t, asked, 8)
+	require.ElementsMatch(t, slices.Compact(slices.Sorted(slices.Values(append(asked, indexesOf(c.leadersOf(0, 8))...)))), m.receivers(isOwnSkip))
+}
+
+func TestAComingLeaderSendsEveryoneItsSkipAndTheCertificate(t *testing.T) {
+	t.Parallel()
+	c, _ := stuckInCrowd(t)
+	m := c.leaderOf(3)
+	c.until(func() bool { return m.isCasting(chain.KindSkip) })
+	require.ElementsMatch(t, c.allBut(m), m.receivers(isOwnSkip))
+	for _, from := range c.allBut(m) {
+		require.NoError(t, m.hear(from, &wire.Message{Vote: &wire.Vote{Vote: c.vote(from, chain.Statement{Kind: chain.KindSkip, Position: firstRound})}}))
+	}
+	require.ElementsMatch(t, c.allBut(m), m.receivers(holdsCertificate))
+}
+
+// Their links stay sound, so no carrier helps.
+func TestARoundEndsThoughItsCollectorsAreFaulty(t *testing.T) {
+	t.Parallel()
+	for lastFaulty, within := range map[uint32]time.Duration{3: time.Second, 4: 2100 * time.Millisecond, 8: 12 * time.Second} {
+		c := newCluster(t, 28)
+		faulty := c.leadersOf(0, lastFaulty)
+		c.slow, c.loses = true, func(l letter, _ *wire.Message) bool { return slices.Contains(faulty, c.members[l.from]) }
+		m, since := c.anyBut(faulty...), c.now
+		c.until(func() bool { return m.Status().Round > 0 })
+		require.Less(t, c.now-since, within, "with the leaders up to round %d faulty", lastFaulty)
+		c.until(func() bool { return m.Head().Height >= firstRound.Height })
+	}
+}
+
+func TestALateLeaderOnASoundLinkSetsOffNoSearchAndNoQuestion(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 12)
+	c.reach(10)
+	leader := c.comingLeader()
+	c.slow, c.loses = true, func(l letter, message *wire.Message) bool {
+		require.Nil(t, message.Status)
+		require.True(t, message.Seek == nil || l.to == leader.index)
+		require.True(t, message.Vote == nil || len(message.Vote.Onward) == 0)
+		return true
+	}
+	c.pass(1400 * time.Millisecond)
+	require.True(t, c.anyBut(leader).CaughtUp())
 }
 
 func TestASkipThatItsCertificateHasOvertakenIsNotAnswered(t *testing.T) {

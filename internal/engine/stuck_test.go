@@ -184,18 +184,6 @@ func TestACutExcusesOnlyTheSilenceOfThoseBeyondIt(t *testing.T) {
 	require.True(t, m.isCasting(chain.KindSkip), "its link worked during the cut, so the leader has fallen silent since")
 }
 
-func TestInASmallSetASkipBringsItsSendersLockToEveryone(t *testing.T) {
-	c := newCluster(t, 7)
-	m := c.anyBut(c.leaderOf(0), c.leaderOf(1))
-	lock := chain.Statement{Kind: chain.KindPrepare, Position: firstRound, Block: chain.Hash{1}}
-	c.loses = func(letter, *wire.Message) bool { return true }
-	require.NoError(t, m.hear(c.leaderOf(0).index, &wire.Message{Certificate: c.certify(lock, c.allBut(m)...)}))
-	c.until(func() bool { return m.isCasting(chain.KindSkip) })
-	for _, other := range c.allBut(m) {
-		require.True(t, c.sendsCertificate(m.index, other, lock), "to %d", other)
-	}
-}
-
 func TestWhoeverShowsThatItIsInAnEarlierRoundIsSentTheOpening(t *testing.T) {
 	c := newCluster(t, 4)
 	c.loses = func(letter, *wire.Message) bool { return true }

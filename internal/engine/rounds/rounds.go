@@ -125,16 +125,16 @@ func (p *Planner) OnSkipped(h *height.Height, now time.Duration) {
 }
 
 // missLeaders notes which leaders were silent while the round of h was skipped. The live ones have sent everyone
-// their skip or the certificate. If none was heard, that shows only that this node is cut off.
+// their skip or the certificate. If one has skipped and was not heard, silence shows only that this node's links are bad.
 func (p *Planner) missLeaders(h *height.Height, now time.Duration) {
 	since, leaders := h.Round.FirstSkip, h.ComingLeaders()
-	if since == 0 || !slices.ContainsFunc(leaders, func(seat int) bool { return p.Peers.HasSpoken(seat, since) }) {
+	isUnheard := func(seat int) bool { return h.HasSkipped(seat) && !p.Peers.HasSpoken(seat, since) }
+	if since == 0 || slices.ContainsFunc(leaders, isUnheard) {
 		return
 	}
 	if h.Round.Block.Stream().HeardAt == 0 && h.Round.Block.Proposal() == nil {
 		leaders = append(leaders, h.Schedule.Leader(h.Round.Round))
 	}
-	// One that was a round ahead sent its skip before that.
 	for _, seat := range slices.DeleteFunc(leaders, h.HasSkipped) {
 		p.Peers.Miss(seat, since, now)
 	}

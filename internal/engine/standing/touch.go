@@ -7,6 +7,7 @@ import (
 
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
+	"harbor/internal/p2p/peer"
 )
 
 // Touch tells a ledger that has stopped from one that goes on out of a node's hearing.
@@ -102,7 +103,7 @@ func (t *Touch) isFresh(p *peerset.Peer) bool { return p.FreshAsOf >= t.lostAt }
 
 // Skipped takes the seats that have just been sent the node's own skip.
 func (t *Touch) Skipped(collectors []int, now time.Duration) {
-	t.collectors, t.checkAt = collectors, now+t.farthest()+t.Pace.Patience()/2
+	t.collectors, t.checkAt = collectors, now+t.farthest()+max(t.Pace.Patience()/4, 2*peer.AckDelay)
 }
 
 // checkPaths begins an inquiry early if a skip has not got through. That it merely has no answer yet is no cause.

@@ -55,7 +55,7 @@ func (v *Voter) othersSkip(h *height.Height, now time.Duration) bool {
 	return h.Set.IsOverThird(power + gone)
 }
 
-// halfSkips reports whether half of the validators seem to have skipped. One that is not sent all skips goes by those of
+// halfSkips reports whether over half of the power seems to have skipped. One that is not sent all skips goes by those of
 // the coming leaders. Like the leaders of blocks, they are drawn by power, so the faulty are seldom most of them.
 func halfSkips(h *height.Height) bool {
 	if !h.Signed(chain.KindSkip) {
@@ -68,8 +68,8 @@ func halfSkips(h *height.Height) bool {
 	if h.Leads() || slices.Contains(leaders, h.Self) {
 		return false
 	}
-	half := len(leaders) / 2
-	return len(slices.DeleteFunc(leaders, h.HasSkipped)) <= half
+	all := len(leaders)
+	return 2*len(slices.DeleteFunc(leaders, h.HasSkipped)) < all
 }
 
 func (v *Voter) leaderPresence(h *height.Height, now time.Duration) (_ consensus.Presence, quietSince time.Duration) {

@@ -81,11 +81,11 @@ func TestFullLinksShedLoadAndKeepTheirPace(t *testing.T) {
 	knownbug.Expect(t, "known-08-full-links-collapse", func(t require.TestingT) { require.Empty(t, broken) })
 }
 
-// The machines have room for their blocks, but not for every ledger's skips at once.
+// The machines have room for their blocks, but would have none for skips or questions from all to all.
 func TestBusyMachinesGetOverAHiccup(t *testing.T) {
 	x := DefaultExam()
 	x.Cores, x.Ledgers, x.Rate, x.MessageCost = 1, 3, 100, 3*messageCost
 	const faults = "phase fits 6s\nphase hiccup 15s\nat 0s for 21s cpu-limit all 0.3\nat 6s for 2s freeze all"
 	broken := firstBreach(t, x, faults, lostPace(t))
-	knownbug.Expect(t, "known-02-skip-storms", func(t require.TestingT) { require.Empty(t, broken) })
+	require.Empty(t, broken)
 }

@@ -122,21 +122,21 @@ func TestALockThatComesAfterTheSkipGoesToTheNextLeader(t *testing.T) {
 	require.Equal(t, first.Round+1, second.Round)
 	hide()
 
-	// Otherwise a lock travels only with its holder's next skip, to everyone. So the next leader must get one
-	// copy more than the other node that is left.
-	copiesAhead := map[string]int{}
+	// Otherwise a lock travels only with its holder's next skip, to the leader of the round after.
+	require.NotSame(t, next.validator, c.newest().nextLeader(second.Round+1))
+	copies := map[string]int{}
 	stop := s.mesh.sieves.add(func(from, to *node, m *wire.Message) bool {
-		if certifies(m, chain.KindPrepare) && m != hidden && from != next {
-			copiesAhead[from.name] += map[bool]int{true: 1, false: -1}[to == next]
+		if certifies(m, chain.KindPrepare) && m != hidden && to == next {
+			copies[from.name]++
 		}
 		return m.Status != nil || m.Proposal != nil || castsVote(m, chain.KindSkip)
 	})
 	for _, e := range next.process.ends {
 		e.post(hidden)
 	}
-	s.await("the lock is passed on", func() bool { return len(copiesAhead) > 1 })
+	s.await("the lock is passed on", func() bool { return len(copies) > 1 })
 	s.pass(100 * time.Millisecond)
-	require.Equal(t, []int{1, 1}, slices.Collect(maps.Values(copiesAhead)))
+	require.Equal(t, []int{1, 1}, slices.Collect(maps.Values(copies)))
 	stop()
 	leader.start()
 	s.recovers()
