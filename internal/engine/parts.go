@@ -105,7 +105,7 @@ func (e *Engine) assemble() {
 	}
 	e.link = &thinlink.Link{Env: env, Rider: rider, IsFollower: e.seat.IsFollower()}
 	e.resolver = &resolve.Resolver{
-		Env: env, Blocks: e.blocks, Sync: e.sync, Rider: rider, Window: e.window, Link: e.link, Dialer: e.dialer,
+		Env: env, Seat: e.seat, Blocks: e.blocks, Sync: e.sync, Rider: rider, Window: e.window, Link: e.link, Dialer: e.dialer,
 		Server: &catchup.Server{
 			Blocks: e.blocks, Snapshots: e.snapshots, Network: c.Network, Out: env.Out, Chore: c.Chore, Uptime: env.Uptime, Share: e.window.Spare,
 		},

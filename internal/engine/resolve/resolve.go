@@ -25,6 +25,7 @@ import (
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/part"
 	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/seat"
 	"harbor/internal/engine/thinlink"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/storage/blockstore"
@@ -38,6 +39,7 @@ type Resolver struct {
 	Server *catchup.Server
 	Rider  *carry.Rider
 	Window *flow.Window
+	Seat   *seat.Seat
 	Link   *thinlink.Link
 	Dialer *peerset.Dialer
 }
@@ -102,8 +104,8 @@ func (s *Search) hold(awaitsParts bool) (hold catchup.Hold) {
 		hold.AfterClaim = grace
 	}
 	// One liar can claim every block before it is made. So a validator fetches none that is not overdue, unless a third
-	// of the power is past it and nothing of it has come.
-	if h.Self >= 0 && (!h.Behind || hold.AfterClaim > 0) {
+	// of the power is past it and nothing of it has come. One that has stopped for a twin asks no collector, and must fetch.
+	if h.Self >= 0 && s.Seat.Twin() == "" && (!h.Behind || hold.AfterClaim > 0) {
 		hold.Until = h.OnGrid + s.Pace.LedgersPatience()
 	}
 	return hold

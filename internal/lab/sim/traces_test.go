@@ -312,7 +312,8 @@ func TestANodeThatMeetsItsTwinStopsSigningAndSaysSo(t *testing.T) {
 	original.mayStop, twin.mayStop, twin.disk = true, true, original.disk.Clone()
 	twin.start()
 	s.grow(s.provider(), 12)
-	for _, n := range []*node{original, twin} {
+	for _, n := range slices.Repeat([]*node{original, twin}, 10) {
+		s.grow(s.provider(), 1)
 		status := n.process.engine.Status()
 		require.False(t, status.Signing)
 		require.Contains(t, status.Problem, "another process uses this validator's key")
