@@ -182,7 +182,9 @@ func TestAStalledLedgerStaysReadableOnAFewEchoesASecond(t *testing.T) {
 	}
 	c.pass(5 * time.Second)
 	for range span {
+		before := echoes
 		c.pass(time.Second)
+		require.LessOrEqual(t, echoes-before, crowd/3+1, "a reader waits for one round trip, so a third is asked at once")
 		require.True(t, m.CaughtUp(), "at %v", c.now)
 	}
 	require.LessOrEqual(t, echoes, 4*span)

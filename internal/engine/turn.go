@@ -70,7 +70,9 @@ func (e *Engine) tend(h *height.Height, alarm *pace.Alarm) {
 	e.sectors.Advance(h.Number, alarm)
 
 	ask := e.standing.Inquire(h, alarm)
-	e.router.CarrySkip(h, ask)
+	if len(ask) > 0 {
+		e.router.CarrySkip(h)
+	}
 	e.standing.Prove(h, alarm)
 	e.deliveries.WatchTurn(h, e.standing.TakesDeliveries(h), e.window.Work(0), alarm)
 	e.standing.Ask(h, e.recovery.WantLocks(h, alarm))

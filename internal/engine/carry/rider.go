@@ -26,8 +26,8 @@ const (
 	rideLasts = 16
 	// mostCarriers reach nearly every leader when links are cut at random.
 	mostCarriers = 3
-	// askedAtOnce, spread by distance, has one in each region.
-	askedAtOnce = 4
+	// AskedAtOnce, spread by distance, has one in each region.
+	AskedAtOnce = 4
 )
 
 // A sign is how much of a leader has been heard in its round. Each part counts for one more than the last.

@@ -37,7 +37,7 @@ func (r *Rider) Seek(expected Expected, alarm *pace.Alarm) []outbox.Letter {
 	if !alarm.Reached(s.againAt) {
 		return letters
 	}
-	wave := r.Peers.Spread(askedAtOnce, func(p *peerset.Peer) bool {
+	wave := r.Peers.Spread(AskedAtOnce, func(p *peerset.Peer) bool {
 		return p.Seat != s.leader && s.asked[p] < s.wanted && (s.waves > 0 || !r.isDoubted(p))
 	})
 	for _, p := range wave {

@@ -118,6 +118,10 @@ func (p *Planner) OpenRound(h *height.Height, now time.Duration) {
 func (p *Planner) OnSkipped(h *height.Height, now time.Duration) {
 	round := h.Round
 	p.missLeaders(h, now)
+	// One that had fallen behind would otherwise count as gone until a block shows it, and that block may need it.
+	for vote := range h.Opening().Votes() {
+		p.Peers.Vouch(int(vote.Signer))
+	}
 	if round.Block.IsOpen() && p.Peers.IsPresent(h.Schedule.Leader(round.Round)) {
 		h.Failed++
 	}

@@ -106,13 +106,15 @@ func (r *Router) Deal(h *height.Height, letters []outbox.Letter) {
 
 // CarrySkip has a few peers take this validator's skip to the coming leaders to whom its path is broken. If links
 // are so cut that nobody hears a quorum skip, and no leader speaks, nobody has a carrier.
-func (r *Router) CarrySkip(h *height.Height, few peerset.Audience) {
-	if h.Self < 0 || len(few) == 0 {
+func (r *Router) CarrySkip(h *height.Height) {
+	if h.Self < 0 || !h.HasSkipped(h.Self) {
 		return
 	}
-	if vote, skipped := h.Tally.Vote(h.Skip(), h.Self); skipped {
-		isReached := func(seat int) bool { return !r.Peers.IsPathBroken(seat) }
-		r.sendOnward(h, few, &wire.Vote{Vote: vote}, slices.DeleteFunc(h.ComingLeaders(), isReached))
+	isReached := func(seat int) bool { return !r.Peers.IsPathBroken(seat) }
+	if beyond := slices.DeleteFunc(h.ComingLeaders(), isReached); len(beyond) > 0 {
+		vote, _ := h.Tally.Vote(h.Skip(), h.Self)
+		few := r.Peers.Spread(carry.AskedAtOnce, func(p *peerset.Peer) bool { return !slices.Contains(beyond, p.Seat) })
+		r.sendOnward(h, peerset.To(few...), &wire.Vote{Vote: vote}, beyond)
 	}
 }
 

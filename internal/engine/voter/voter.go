@@ -203,5 +203,5 @@ func (v *Voter) repeat(h *height.Height) {
 		v.Out.Send(outbox.Vote, collectors, &wire.Message{Vote: &wire.Vote{Vote: vote}})
 		v.Router.SendSkip(v.position, few, &wire.Vote{Vote: vote, Subscribe: true})
 	})
-	v.Router.CarrySkip(h, few)
+	v.Router.CarrySkip(h)
 }

@@ -23,9 +23,12 @@ const (
 // A census counts what one node has sent in each second of a run.
 type census [][chatters]int
 
-func (c *census) count(m *wire.Message, now time.Duration) {
+func (c *census) count(m *wire.Message, linkedAt, now time.Duration) {
 	var kind chatter
 	switch {
+	case now < linkedAt+time.Second:
+		// Each new link costs a few messages, as it costs a handshake.
+		return
 	case m.Vote != nil && m.Vote.Vote.Kind == chain.KindSkip:
 		kind = skipsSent
 	case m.Certificate != nil:

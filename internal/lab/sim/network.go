@@ -178,8 +178,12 @@ func (p *process) emit(id peer.ID, raw []byte, lane int) {
 		mesh.lastRaw, mesh.lastMessage = raw, must(wire.Decode(raw))
 		p.watch(mesh.lastMessage)
 	}
-	p.census.count(mesh.lastMessage, p.world.now)
-	if e, m := p.endTo(id), mesh.lastMessage; e != nil && (p.isHonest() || !p.validator.cheat(e, m)) && !e.loses(m) {
+	e, m := p.endTo(id), mesh.lastMessage
+	if e == nil {
+		return
+	}
+	p.census.count(m, e.linkedAt, p.world.now)
+	if (p.isHonest() || !p.validator.cheat(e, m)) && !e.loses(m) {
 		e.carry(raw, lane)
 	}
 }
