@@ -1,7 +1,6 @@
 package engine_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -52,13 +51,13 @@ func TestSkipsThatOnlyLackedAQuorumLeaveThePatienceAlone(t *testing.T) {
 
 func TestASlowNetworkIsNotTakenForACut(t *testing.T) {
 	m := afterSlowSkips(t, 7, 2)
-	c, entered := m.cluster, m.cluster.now
+	c := m.cluster
+	c.slow, c.stalled = true, nil
 	c.until(func() bool {
-		// The leader itself is asked first, which tests the path to it.
-		asked := m.receivers(func(message *wire.Message) bool { return message.Seek != nil })
-		return slices.ContainsFunc(asked, func(to int) bool { return to != c.comingLeader().index })
+		// The leader itself is asked, which tests the path to it.
+		require.Subset(t, []int{c.comingLeader().index}, m.receivers(func(message *wire.Message) bool { return message.Seek != nil }))
+		return m.isCasting(chain.KindSkip)
 	})
-	require.Greater(t, c.now-entered, 1400*time.Millisecond, "half the patience")
 }
 
 func TestANodeThatRunsLateIsPatientAtOnceAndSoonForgets(t *testing.T) {

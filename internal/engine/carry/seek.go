@@ -21,14 +21,14 @@ type Expected struct {
 // Seek asks a few more peers for the leader, if its word is overdue and the path to it is broken. A leader that is
 // merely late is late for everyone, and carriers would only add to the load that made it so.
 func (r *Rider) Seek(expected Expected, alarm *pace.Alarm) []outbox.Letter {
-	s, slack := &r.search, r.Pace.Patience()/2
-	// The kernel can judge a path only by bytes that are on their way, so some go ahead of the verdict.
-	var letters []outbox.Letter
-	if late := r.overdue(expected, slack/2, alarm); late > s.probed {
-		s.probed, letters = late, []outbox.Letter{r.question(r.Peers.ToSeat(s.leader), late)}
-	}
+	s, slack := &r.search, r.Pace.Patience()/4
 	wanted := r.overdue(expected, slack, alarm)
-	if wanted == nothing || !r.isPathBroken(expected, slack/4, alarm) {
+	// The kernel can judge a path only by bytes that are on their way, so the leader itself is asked first.
+	var letters []outbox.Letter
+	if wanted > s.probed {
+		s.probed, letters = wanted, []outbox.Letter{r.question(r.Peers.ToSeat(s.leader), wanted)}
+	}
+	if wanted == nothing || !r.isPathBroken(expected, slack/2, alarm) {
 		return letters
 	}
 	if wanted > s.wanted {
@@ -44,7 +44,7 @@ func (r *Rider) Seek(expected Expected, alarm *pace.Alarm) []outbox.Letter {
 		s.asked[p] = s.wanted
 	}
 	const mostDoublings = 6
-	s.againAt = alarm.Now + r.Peers.Farthest(wave) + slack/2<<min(s.waves, mostDoublings)
+	s.againAt = alarm.Now + r.Peers.Farthest(wave) + slack<<min(s.waves, mostDoublings)
 	s.waves++
 	alarm.Set(s.againAt)
 	r.Work.Seeks.Add(1)
@@ -67,7 +67,7 @@ func (r *Rider) overdue(expected Expected, slack time.Duration, alarm *pace.Alar
 		if alarm.Reached(expected.Next + slack) {
 			return aPart
 		}
-	case !r.Peers.IsPresent(s.leader) && (!slices.ContainsFunc(r.carriers, isTrusted) || alarm.Reached(s.begunAt+slack)):
+	case !r.Peers.IsPresent(s.leader) && (!slices.ContainsFunc(r.carriers, isTrusted) || alarm.Reached(s.begunAt+2*slack)):
 		return aPart
 	case expected.First != pace.Never && alarm.Reached(expected.First+slack):
 		return aPart

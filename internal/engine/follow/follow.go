@@ -106,7 +106,7 @@ func (f *Follower) seek(h *height.Height, alarm *pace.Alarm) {
 	if !f.Pace.Greets() {
 		expected.First = pace.Never
 	} else if heardAt != 0 {
-		expected.First, expected.Overtaken = min(begun, heardAt-f.Pace.Retry()/4), true
+		expected.First, expected.Overtaken = min(begun, heardAt), true
 	}
 	f.Out.Post(f.Rider.Seek(expected, alarm)...)
 }
