@@ -41,7 +41,7 @@ func lostPace(t *testing.T) func(Exam) string {
 	}
 }
 
-// It shows with the seed's faults and without them. A change to the engine may hide it, which proves no cure.
+// This seed once broke the bound, with its faults and without them.
 func TestASuddenLoadOnOneCoreKeepsWaits(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the seed takes several seconds")
@@ -55,7 +55,7 @@ func TestASuddenLoadOnOneCoreKeepsWaits(t *testing.T) {
 			broken = x.sit(t, x.withEnding(faults, settleSpan)).waits(new(Verdict))
 		}
 	}
-	knownbug.Expect(t, "known-04-sudden-load-waits", func(t require.TestingT) { require.Empty(t, broken) })
+	require.Empty(t, broken)
 }
 
 func TestFrozenLeadersInASuddenLoadKeepWaits(t *testing.T) {
@@ -63,7 +63,7 @@ func TestFrozenLeadersInASuddenLoadKeepWaits(t *testing.T) {
 	x.Cores, x.Ledgers, x.Rate, x.RoundTripsMs = 1, 2, 500, []int{40, 34, 71}
 	const faults = "phase calm 4s\nphase burst 7s\nat 4s for 7s burst quill 15000\nat 4.5s for 6s freeze-leaders quill 2"
 	broken := firstBreach(t, x, faults, func(x Exam) string { return x.sit(t, x.Schedule).waits(new(Verdict)) })
-	knownbug.Expect(t, "known-04-sudden-load-waits", func(t require.TestingT) { require.Empty(t, broken) })
+	require.Empty(t, broken)
 }
 
 func TestFullMachinesShedLoadAndKeepTheirPace(t *testing.T) {
