@@ -23,7 +23,7 @@ func stuckInCrowd(t *testing.T) (*cluster, *member) {
 	c := newCluster(t, crowd)
 	c.loses = func(letter, *wire.Message) bool { return true }
 	c.until(func() bool { return len(c.letters) == 0 })
-	return c, c.anyBut(c.leadersOf(0, 8)...)
+	return c, c.anyBut(c.leadersUpTo(8)...)
 }
 
 // receivers returns to whom a member has messages of some kind on their way.
@@ -38,9 +38,9 @@ func (m *member) receivers(isWanted func(*wire.Message) bool) (to []int) {
 
 func holdsCertificate(m *wire.Message) bool { return m.Certificate != nil }
 
-// leadersOf returns the members that lead some rounds, each once.
-func (c *cluster) leadersOf(from, to uint32) (leaders []*member) {
-	for round := from; round <= to; round++ {
+// leadersUpTo returns the members that lead the first rounds, each once.
+func (c *cluster) leadersUpTo(last uint32) (leaders []*member) {
+	for round := range last + 1 {
 		if m := c.leaderOf(round); !slices.Contains(leaders, m) {
 			leaders = append(leaders, m)
 		}
@@ -72,12 +72,12 @@ func TestASkipGoesToFiveLeadersAndIsRepeatedToNineAndAFew(t *testing.T) {
 	t.Parallel()
 	c, m := stuckInCrowd(t)
 	c.until(func() bool { return m.isCasting(chain.KindSkip) })
-	require.ElementsMatch(t, indexesOf(c.leadersOf(0, 4)), m.receivers(isOwnSkip))
+	require.ElementsMatch(t, indexesOf(c.leadersUpTo(4)), m.receivers(isOwnSkip))
 	c.letters = nil
 	c.until(func() bool { return len(m.receivers(isOwnSkip)) > 0 })
 	asked := m.receivers(func(message *wire.Message) bool { return message.Vote != nil && message.Vote.Subscribe })
 	require.Len(t, asked, 8)
-	require.ElementsMatch(t, slices.Compact(slices.Sorted(slices.Values(append(asked, indexesOf(c.leadersOf(0, 8))...)))), m.receivers(isOwnSkip))
+	require.ElementsMatch(t, slices.Compact(slices.Sorted(slices.Values(append(asked, indexesOf(c.leadersUpTo(8))...)))), m.receivers(isOwnSkip))
 }
 
 func TestAComingLeaderSendsEveryoneItsSkipAndTheCertificate(t *testing.T) {
@@ -97,7 +97,7 @@ func TestARoundEndsThoughItsCollectorsAreFaulty(t *testing.T) {
 	t.Parallel()
 	for lastFaulty, within := range map[uint32]time.Duration{3: time.Second, 4: 2100 * time.Millisecond, 8: 12 * time.Second} {
 		c := newCluster(t, 28)
-		faulty := c.leadersOf(0, lastFaulty)
+		faulty := c.leadersUpTo(lastFaulty)
 		c.slow, c.loses = true, func(l letter, _ *wire.Message) bool { return slices.Contains(faulty, c.members[l.from]) }
 		m, since := c.anyBut(faulty...), c.now
 		c.until(func() bool { return m.Status().Round > 0 })

@@ -26,7 +26,7 @@ const (
 	rideLasts = 16
 	// mostCarriers reach nearly every leader when links are cut at random.
 	mostCarriers = 3
-	// AskedAtOnce, spread by distance, has one in each region.
+	// AskedAtOnce peers, spread by distance, include one in each region.
 	AskedAtOnce = 4
 )
 
