@@ -95,6 +95,9 @@ func TestAFailureSaysWhyAndWhere(t *testing.T) {
 		require.ErrorContains(t, err, words[0])
 		require.Contains(t, app.PanicStack(err), words[1])
 	}
+	_, err := compiled(t).Application.Operation("slip").Decode(slip("panic-in-check").Body)
+	require.ErrorIs(t, err, app.ErrPanic, "though a check has little fuel for writing out a stack")
+	require.ErrorContains(t, err, "as asked")
 }
 
 func TestATransactionPaysForEveryCheckAndHintThoughItsFirstOperationFails(t *testing.T) {
@@ -159,7 +162,9 @@ func TestAFailedReadIsNoFailedTransaction(t *testing.T) {
 	compiled(t)
 	fault, read := diskFault{errors.New("a bad sector")}, sampler.Do.With(sampler.Act{Name: "survey"})
 	require.PanicsWithValue(t, fault, func() { _, _ = try(t, brokenStore{cause: fault}, read) })
+	before := stops
 	require.Panics(t, func() { _, _ = try(t, brokenStore{cause: "a bug in the store"}, read) })
+	require.Equal(t, before+1, stops)
 }
 
 func TestANodeThatDisagreesWithACertifiedBlockRunsItAgainInterpreted(t *testing.T) {

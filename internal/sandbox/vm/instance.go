@@ -48,7 +48,7 @@ func (p *Program) Run(r *Request) (fuel int64, err error) {
 		err = i.explain(err)
 	}
 	if i.host = nil; i.fault != nil {
-		panic(i.fault)
+		p.raise(i.fault)
 	}
 	if fuel = i.fuelLeft() - cardFuel*i.reset(); fuel < 0 && err == nil {
 		err = &Trap{IsOutOfFuel: true, Reason: outOfFuel}

@@ -27,13 +27,16 @@ const (
 	maxIdle = 8
 )
 
-// Options change how fast a program runs, and never what it does.
+// Options change how a program is run, and never its results.
 type Options struct {
 	// Interpret leaves out wazero's compiler. Calls are then about 25 times slower, but the program is ready
 	// in a third of the time. That is also what happens where wazero cannot compile. See journal/sandbox.md.
 	Interpret bool
 	// Cache, if set, is a folder that keeps compiled code between runs. Whoever can write there can run any code.
 	Cache string
+	// OnFault hears that the sandbox itself has failed, before the call panics, and must stop the node. Without it
+	// the process ends. The panic alone would not do, since an HTTP server recovers from those of its handlers.
+	OnFault func(error)
 }
 
 // A Program is a module that is ready for calls, from any number of goroutines.
@@ -43,6 +46,7 @@ type Program struct {
 	compiled  wazero.CompiledModule
 	variables []string
 	image     image
+	onFault   func(error)
 
 	mutex sync.Mutex
 	idle  []*instance
@@ -64,7 +68,7 @@ func Start(original []byte, options Options) (_ *Program, err error) {
 	if err := wasm.Catch(func() { checkInterface(module) }); err != nil {
 		return nil, err
 	}
-	p := &Program{variables: module.Variables}
+	p := &Program{variables: module.Variables, onFault: options.OnFault}
 	if err = p.compile(module, options); err == nil {
 		err = p.takeImage(module.DataEnd)
 	}
@@ -140,7 +144,7 @@ func (p *Program) take() *instance {
 	p.mutex.Unlock()
 	i, err := p.instantiate()
 	if err != nil {
-		panic(fault{err})
+		p.raise(fault{err})
 	}
 	copy(i.memory, p.image.memory)
 	i.reset()

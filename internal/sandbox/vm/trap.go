@@ -36,6 +36,17 @@ func (f fault) Error() string { return "the sandbox has failed: " + f.cause.Erro
 func (f fault) Unwrap() error { return f.cause }
 func (fault) NodeFault()      {}
 
+// raise panics with a fault. One that is not the sandbox's own, such as a failed read, has an owner who acts on it.
+func (p *Program) raise(cause error) {
+	switch _, isOwn := errors.AsType[fault](cause); {
+	case isOwn && p.onFault != nil:
+		p.onFault(cause)
+	case isOwn:
+		go panic(cause)
+	}
+	panic(cause)
+}
+
 // errUnwind is the only panic that an import lets wazero see, since wazero would turn any into an error.
 var errUnwind = errors.New("an import has ended the call")
 

@@ -3,9 +3,13 @@ package vm
 import (
 	"bytes"
 	"errors"
+	"os"
+	"os/exec"
 	"runtime"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -139,6 +143,10 @@ func TestCallsAtOnceEachStartFromTheImage(t *testing.T) {
 	require.NoError(t, p.Close())
 }
 
+type diskFault struct{ error }
+
+func (diskFault) NodeFault() {}
+
 func faultOf(run func()) (fault app.Fault) {
 	defer func() { fault, _ = recover().(app.Fault) }()
 	run()
@@ -147,7 +155,9 @@ func faultOf(run func()) (fault app.Fault) {
 
 func TestAFaultOfTheHostIsNeverAResult(t *testing.T) {
 	for _, interpret := range []bool{false, true} {
-		p, disk := start(t, show(0, 0), interpret), fault{errors.New("the disk has failed")}
+		stops, disk := 0, diskFault{errors.New("the disk has failed")}
+		p, err := Start(guestOf(ready, show(0, 0)), Options{Interpret: interpret, OnFault: func(error) { stops++ }})
+		require.NoError(t, err)
 		panicking := func(cause any) func() {
 			return func() { _, _ = p.Run(&Request{Fuel: someFuel, Host: hostFunc(func([]byte) []byte { panic(cause) })}) }
 		}
@@ -156,7 +166,26 @@ func TestAFaultOfTheHostIsNeverAResult(t *testing.T) {
 		require.Empty(t, p.idle, "an instance that was not reset is not used again")
 		require.NoError(t, p.Close())
 		require.ErrorContains(t, faultOf(panicking(nil)), "closed", "no instance can be made")
+		require.Equal(t, 2, stops)
 	}
+}
+
+func TestAFaultEndsTheProcessThoughItsCallerRecovers(t *testing.T) {
+	const isChild = "HARBOR_TEST_FAULT"
+	if os.Getenv(isChild) != "" {
+		p := start(t, show(0, 0), true)
+		require.Error(t, faultOf(func() { _, _ = p.Run(&Request{Fuel: someFuel, Host: hostFunc(func([]byte) []byte { panic("a bug") })}) }))
+		time.Sleep(time.Minute)
+		return
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+t.Name())
+	child.Env = append(os.Environ(), isChild+"=1")
+	output, err := child.CombinedOutput()
+	if errors.Is(err, syscall.ENOEXEC) {
+		t.Skip("an emulated test cannot start itself")
+	}
+	require.Error(t, err)
+	require.Contains(t, string(output), "panic: the sandbox has failed: a bug")
 }
 
 func TestALongCallLetsGoCollectGarbage(t *testing.T) {

@@ -29,7 +29,9 @@ func (m Mistake) loopIn(place string) {
 }
 
 func (m Mistake) Check() error {
-	m.loopIn("check")
+	if m.loopIn("check"); m.Name == "panic-in-check" {
+		panic("as asked")
+	}
 	return nil
 }
 
