@@ -29,3 +29,14 @@ func TestTheHighestBidderPaysTheSellerAndTheOthersAreRefunded(t *testing.T) {
 		}
 	}
 }
+
+func TestABidIsCheapInTheModule(t *testing.T) {
+	ledger := apptest.NewModule(t, ".", apptest.Funds{"alice": 0, "bob": 100})
+	ledger.Must("alice", Open.With(Listing{Lot: "vase", Lasts: chain.Hour}))
+	if bid := ledger.Send("bob", PlaceBid.With(Bid{Lot: "vase", Amount: 30})); bid.Err != nil || bid.Work > 50 {
+		t.Errorf("a bid took %d units of work, and ended in %v", bid.Work, bid.Err)
+	}
+	if lot := apptest.Ask(ledger, Show, "vase"); lot.Bid != 30 {
+		t.Errorf("the leading bid is %d, not 30", lot.Bid)
+	}
+}
