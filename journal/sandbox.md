@@ -100,6 +100,8 @@ Nothing was deleted, since native programs still run. No timer or message was ad
 - 2,560 random functions were expected to meet both miscompilations once their rewriting was taken out. They met neither. Forty live values do show the wrong remainder
   under qemu, and that is now a test. Three families of functions did not bring out the wrong `select`, though the prototype's study had, so its test only looks at the rewritten code.
 - The module form of `cli.Main` seemed to need a build tag on some sixty files. The build hides them with an overlay instead.
+- `apptest` first ran a query natively even after the module had stopped it, so an endless one hung the test. And a read of a 100 KB key failed in a module, where natively it finds nothing.
+  Trying a new application from the manual found both.
 
 ## For whoever launches by hash
 

@@ -36,6 +36,8 @@ func TestTheKitRunsOnAModuleAndShowsItsFuel(t *testing.T) {
 		loop := ledger.Send("alice", sampler.Slip.With(sampler.Mistake{Name: "loop"}))
 		require.ErrorIs(t, loop.Err, app.ErrTooMuchWork)
 		require.EqualValues(t, app.TxWork, loop.Work)
+		_, err := apptest.TryAsk(ledger, sampler.AskSlip, sampler.Mistake{Name: "deadlock"})
+		require.ErrorIs(t, err, app.ErrPanic)
 	})
 	require.Regexp(t, `operation slip +\d+ +99\.\d%\n`, log.String())
 	require.Regexp(t, `query survey +\d+ +0\.\d%\n`, log.String())

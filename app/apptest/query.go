@@ -33,6 +33,10 @@ func TryAsk[Request, Answer any](l *Ledger, query *app.Query[Request, Answer], r
 
 	recorder := version.Record()
 	served, servedErr := listed.AnswerJSON(app.NewView(recorder, app.Namespace, moment), l.toJSON(request))
+	if l.fuel != nil && servedErr != nil {
+		// The native function has no fuel to run out of, and might never return.
+		return *new(Answer), servedErr
+	}
 	proven, err := state.OpenProof(version.Root(), recorder.Proof())
 	if err != nil {
 		l.t.Fatalf("the proof of query %s cannot be read: %v", query.Name(), err)

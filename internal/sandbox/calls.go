@@ -16,8 +16,8 @@ const (
 	maxOutputBytes = 4 << 20
 	// maxTextBytes bounds a failure's detail and its stack.
 	maxTextBytes = 4 << 10
-	// maxSoughtBytes bounds a key that is read. One made of a sender's text may well be too long to exist.
-	maxSoughtBytes = abi.InboxBytes
+	// A key that is read is cut to maxSoughtBytes. No entry's is that long, so the rest changes no answer.
+	maxSoughtBytes = app.MaxKeyBytes + 1
 	// refusalWork pays for wording a refusal of the bank, which may have read nothing.
 	refusalWork = 4
 )
@@ -38,8 +38,7 @@ func (s *session) serve(call abi.Call, a, b, c []byte) (reply []byte) {
 	case call < abi.Get:
 		return s.compute(call, a, b, c)
 	case call < abi.Balance:
-		need(len(a) <= maxSoughtBytes && len(b) <= maxSoughtBytes)
-		return s.readEntry(call, a, b)
+		return s.readEntry(call, a[:min(len(a), maxSoughtBytes)], b[:min(len(b), maxSoughtBytes)])
 	case call < abi.Set:
 		return s.readBank(call, abi.Read[abi.Order](a))
 	}

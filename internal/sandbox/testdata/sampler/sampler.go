@@ -77,6 +77,7 @@ var Do = app.NewOperation("do", func(c *app.Context, a Act) error {
 	case "burn":
 		return c.Burn(c.Sender, a.Amount)
 	case "open":
+		notes.Set(c, "opened", fmt.Sprint(notes.Has(c, strings.Repeat("long", 25_000))))
 		c.OpenAccount(a.To)
 	case "move":
 		return c.TransferAsset(c.Sender, a.To, a.Asset, a.Amount/10)
