@@ -30,7 +30,7 @@ and some runs have 1,950 nodes on one machine. Only the last row was built.
 | Only a third of the parent's commits | 1.5 | A third's commits do not show that a block is final |
 | **Prepare without proof, and check the lock** | 1 | The lock also proves that the height before is over |
 
-The prepare is then an early vote. It leaves position and lock alone, so a hostile node gains one wasted round by it. Quick blocks will need early votes anyway, and the record's list of them has room for a parent's hash.
+The prepare is then an early vote. It leaves position and lock alone, so a hostile node gains one wasted round by it. [Quick blocks](quick-blocks.md#the-signer) will need early votes anyway, and the record's list of them has room for a parent's hash.
 
 A signer that moves on a commit certificate keeps it and hands it to the next node. Otherwise a node could show the only copy and then lose it, and the signer could never help to decide that height again.
 

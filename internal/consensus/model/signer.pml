@@ -31,36 +31,26 @@
 #define EARLY_LOCKS     11 /* R8: it takes a peer's word from a round in which that peer may still commit */
 #define COPIED_LOCKS    12 /* R8: it counts peers that are restored too */
 
-/* A position is one number. Height 0 stands for the past: it is final, and everyone starts in it. */
-#define AT(h, r)  ((h) * ROUNDS + (r))
-#define HEIGHT(p) ((p) / ROUNDS)
-#define ROUND(p)  ((p) % ROUNDS)
-#define FIRST     AT(1, 0)
-#define END       AT(HEIGHTS + 1, 0)
+#define VALIDATORS SIGNERS
+#include "blocks.pml"
 
-#define BIT(n)           (1 << (n))
-#define HAS(mask, n)     (((mask) >> (n)) & 1)
 #define COUNT(g)         (HAS(g, 0) + HAS(g, 1) + HAS(g, 2) + HAS(g, 3))
 #define TOTAL            (SIGNERS + BYZANTINE)
 #define IS_QUORUM(power) (3 * (BYZANTINE + (power)) > 2 * TOTAL)
 
 /* The network is how many honest signers have ever signed what. A certificate exists as soon as its votes do. */
-#define PREPARE 0
-#define COMMIT  1
-#define VOTES(kind, p, block)     votes[(((p) - FIRST) * 2 + (kind)) * 2 + (block)]
-#define CERTIFIED(kind, p, block) IS_QUORUM(VOTES(kind, p, block))
+#define CERTIFIED(kind, p, block) (IS_GIVEN(HEIGHT(p)) && (kind) == PREPARE && (block) == 0 || IS_QUORUM(VOTES(kind, p, block)))
+#define IS_GIVEN(h)               (AHEAD > 0 && SPLIT == 0 && (h) < CONTESTED) /* as in consensus.pml; it has one round */
 #define SKIPPED(p)                IS_QUORUM(COUNT(skips[(p) - FIRST]))
-byte votes[HEIGHTS * ROUNDS * 4];
 byte skips[HEIGHTS * ROUNDS];  /* who has skipped, as a mask */
-byte final[HEIGHTS + 1];       /* the blocks that have a commit certificate, as a mask */
 #define DECIDED(h) ((h) == 0 || final[h])
 
 /* The record. Each step flushes it before its signature leaves, so a power cut changes nothing here. */
 byte position[SIGNERS];
 byte lock_at[SIGNERS]; /* the position of the lock, or 0 for none */
-bit lock_on[SIGNERS];
+byte lock_on[SIGNERS];
 byte voted[SIGNERS];   /* the kinds signed at the position, as a mask */
-bit early[SIGNERS];    /* it has prepared in round 0 of the next height */
+bit early[SIGNERS];    /* it has signed a plain prepare in round 0 of the next height */
 byte closed;           /* who has closed the ledger below the last height, as a mask */
 byte copied;           /* whose record is a copy, as a mask */
 
@@ -75,14 +65,20 @@ hidden byte p, v, early_enough, intact, cleared, heirs_agree, conflict, forked, 
 #define here                 position[me]
 #define IS_HOSTILE           (me >= SIGNERS - HOSTILE)
 #define IS_WATCHED           (me == (RESTORED > 0 -> 0 : SIGNERS - 1))
-#define VOTE(kind, p, block) (((p) * 2 + (kind)) * 2 + (block))
-#define EXISTS(p, block)     ((p) >= FIRST && (p) < END && ((block) == 0 || HEIGHT(p) == CONTESTED))
+#define BALLOT(kind, p)      ((p) * 2 + (kind))
+#define EXISTS(p, block)     ((p) >= FIRST && (p) < END && IS_BLOCK(HEIGHT(p), block))
 #define IS_OPEN              (!HAS(closed, me) || FLAW == VOTES_CLOSED)
 #define MAY_VOTE(p, block)   (EXISTS(p, block) && IS_OPEN && !HAS(barred[me], (p) - FIRST))
 #define NEXT                 AT(HEIGHT(here) + 1, 0)
 
+#define MAY_STACK(h, block) (IS_OPEN && (IS_HOSTILE || HEIGHT(here) <= SPLIT || ON_FINAL_PARENT(h, block)))
+#include "quick.pml"
+
+/* A signer cannot see the parent of a plain vote. */
+#define SLIPS_BY(h, block) (IS_HOSTILE && !IS_BOUND(h, block))
+
 inline check() {
-	forked = (final[CONTESTED] == 3);
+	forked = TWO_AT_A_HEIGHT || TWO_CHAINS && (TERM == ON || !IS_QUORUM(HOSTILE));
 	assert(!forked); /* PROPERTY: no height has two final blocks */
 	reopened = IS_QUORUM(COUNT(closed)) && final[HEIGHTS];
 	assert(!reopened); /* PROPERTY: no block follows one at which a quorum has closed */
@@ -93,14 +89,14 @@ inline check() {
 
 inline sign(kind, at, block) {
 	d_step {
-		conflict = IS_WATCHED && watched == VOTE(kind, at, 1 - block);
+		conflict = IS_WATCHED && watched / BLOCKS == BALLOT(kind, at) && CONVICTS(kind, HEIGHT(at), watched % BLOCKS, block);
 		assert(!conflict); /* PROPERTY: no honest signer signs two conflicting messages */
 		VOTES(kind, at, block) = VOTES(kind, at, block) + !CERTIFIED(kind, at, block);
 		final[HEIGHT(at)] = final[HEIGHT(at)] | (CERTIFIED(COMMIT, at, block) << block);
 		check()
 	}
 	if
-	:: IS_WATCHED && watched == 0 && HEIGHT(at) == CONTESTED && FLAW != COPY_UNNOTICED -> watched = VOTE(kind, at, block)
+	:: IS_WATCHED && watched == 0 && HEIGHT(at) == CONTESTED && FLAW != COPY_UNNOTICED -> watched = BALLOT(kind, at) * BLOCKS + block
 	:: true
 	fi
 }
@@ -113,6 +109,7 @@ inline unlock() {
 inline enter_next_height() {
 	here = NEXT;
 	voted[me] = (FLAW == EARLY_FORGOTTEN -> 0 : early[me] << PREPARE);
+	adopt_early_votes();
 	early[me] = 0;
 	heard[me] = 0;
 	unlock();
@@ -127,7 +124,8 @@ inline enter_next_height() {
 
 inline prepare(block) {
 	atomic {
-		MAY_VOTE(here, block) && !HAS(voted[me], PREPARE) && LOCK_ALLOWS(block) && !HAS(unsure[me], here - FIRST) ->
+		MAY_VOTE(here, block) && !HAS(voted[me], PREPARE) && LOCK_ALLOWS(block) && !HAS(unsure[me], here - FIRST) &&
+			(ON_FINAL_PARENT(HEIGHT(here), block) || SLIPS_BY(HEIGHT(here), block)) && QUICK_ALLOWS(block) ->
 		voted[me] = voted[me] | BIT(PREPARE);
 		sign(PREPARE, here, block)
 	}
@@ -136,7 +134,8 @@ inline prepare(block) {
 /* S2. The signer asks for no proof. Only an honest node waits for the height before. */
 inline prepare_early(block) {
 	atomic {
-		MAY_VOTE(NEXT, block) && !early[me] && (IS_HOSTILE || DECIDED(HEIGHT(here))) ->
+		MAY_VOTE(NEXT, block) && !early[me] && !IS_BOUND(HEIGHT(NEXT), block) &&
+			(IS_HOSTILE || DECIDED(HEIGHT(here)) && ON_FINAL_PARENT(HEIGHT(NEXT), block)) ->
 		early[me] = 1;
 		sign(PREPARE, NEXT, block);
 		if
@@ -149,7 +148,7 @@ inline prepare_early(block) {
 
 inline commit(block) {
 	atomic {
-		MAY_VOTE(here, block) && !HAS(voted[me], COMMIT) && CERTIFIED(PREPARE, here, block) ->
+		MAY_VOTE(here, block) && !HAS(voted[me], COMMIT) && CERTIFIED(PREPARE, here, block) && (COUNTS(block) || SLIPS_BY(HEIGHT(here), block)) ->
 		voted[me] = voted[me] | BIT(COMMIT);
 		lock_at[me] = here;
 		lock_on[me] = block;
@@ -157,8 +156,9 @@ inline commit(block) {
 	}
 }
 
-/* Any certificate of a height counts as proof that the one before is over. Later rounds need skips, and so such a proof. */
-#define HAS_LOCK(p) (CERTIFIED(PREPARE, p, 0) || CERTIFIED(PREPARE, p, 1))
+/* Any plain certificate of a height counts as proof that the one before is over. Later rounds need skips, and so such a proof. */
+#define PROVES(p, block) ((block) < BLOCKS && (!IS_BOUND(HEIGHT(p), block) || FLAW == BOUND_PROOF) && CERTIFIED(PREPARE, p, block))
+#define HAS_LOCK(p)      (PROVES(p, 0) || PROVES(p, 1) || PROVES(p, 2) || PROVES(p, 3))
 
 /*
  * R4 and R5. Every node may have been wiped, so each answers with no more than its signer's position, which leaves
@@ -200,17 +200,18 @@ inline take_lock_of(peer) {
 active [SIGNERS] proctype signer() {
 end:
 	do
-	:: prepare(0)
-	:: prepare(1)
-	:: prepare_early(0)
-	:: prepare_early(1)
-	:: commit(0)
-	:: commit(1)
+	:: FOR_EACH_BLOCK(prepare)
+	:: FOR_EACH_BLOCK(prepare_early)
+	:: FOR_EACH_BLOCK(commit)
+#if AHEAD
+	:: FOR_EACH_BLOCK(vote_ahead)
+#endif
 	:: take_lock_of(0)
 	:: take_lock_of(1)
 	:: take_lock_of(2)
 	:: take_lock_of(SIGNERS - 1)
-	:: d_step { EXISTS(here, 0) && IS_OPEN && ROUND(here) < ROUNDS - 1 -> skips[here - FIRST] = skips[here - FIRST] | BIT(me);
+	:: d_step { EXISTS(here, 0) && IS_OPEN && ROUND(here) < ROUNDS - 1 && !IS_GIVEN(HEIGHT(here)) ->
+		skips[here - FIRST] = skips[here - FIRST] | BIT(me);
 		skips[here - FIRST] = (SKIPPED(here) -> BIT(SIGNERS) - 1 : skips[here - FIRST]) /* who else skips no longer matters */
 	}
 
@@ -237,6 +238,7 @@ end:
 		here = 0;
 		voted[me] = 0;
 		early[me] = 0;
+		stacked[me] = 0;
 		unlock();
 		for (p : FIRST .. END - 1) {
 			ask(AT(HEIGHT(p) + 1, 0));
