@@ -11,7 +11,7 @@ VERSION   := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' cli/version.go)
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 SHA256    := $(if $(shell command -v sha256sum),sha256sum,shasum -a 256)
 
-.PHONY: build demo test race vector planted witness model lint generate web web-check web-test dist clean
+.PHONY: build demo test race vector modules planted witness model lint generate web web-check web-test dist clean
 
 # bin/harbor and bin/harbor-lab.
 build:
@@ -28,7 +28,7 @@ test:
 # The race detector needs a C compiler. -short leaves out the tests that start processes, and one of them follows.
 # It makes vector code forty times slower, so all but the last line run as a plain `go install` would.
 # SERIAL packages start no goroutine, and their tests would take a quarter of the time.
-SERIAL := /crosschain/(consumer|provider|transfer)$$|/witness/verdict$$
+SERIAL := /crosschain/(consumer|provider|transfer)$$|/witness/verdict$$|/sandbox/rewrite$$
 race:
 	go test -timeout 20m -race -short $$(go list ./... | grep -Ev '$(SERIAL)')
 	go test -count=1 -timeout 20m -race -run Sharded ./cmd/harbor-lab
@@ -43,6 +43,11 @@ vector:
 	$(VECTOR) go test -run '^$$' -fuzz Library -fuzztime 1000000x ./internal/lanes/avx2/edwards
 	$(VECTOR) go test -count=1 -run Planted ./internal/lanes/edwards -planted
 	go test -count=1 ./chain ./light ./internal/lanes/... ./internal/consensus/... ./internal/engine/verify
+
+# What the sandbox needs beyond `make test`: fuzzing of its rewriter, and the same fuel on an emulated arm64.
+modules:
+	$(VECTOR) go test -run '^$$' -fuzz Rewrite -fuzztime 200000x ./internal/sandbox/rewrite
+	$(VECTOR) go test -count=1 -timeout 1h -run Arm64 ./internal/sandbox -emulate
 
 # Each planted bug in a build of its own, which some seed of the simulator or of the cross-chain model must catch.
 planted:
