@@ -41,16 +41,24 @@ After each flush, and before it signs, the signer puts the write's number in an 
 At first the blank record was believed as long as its own key was among the signer's. But a validator that has rotated and destroyed its first key restores only `2.key`, which leaves the new `1.key` where it is.
 On a loaded network of four, two validators did that while the only other holder of the newest blocks was down. They replaced saved blocks on both ledgers. Release 0.3.0 waited, since its markers came back with the keys.
 
-The signer could not tell that from a rotation. Now making a key also leaves an empty file, `signed/made-KEY`. Until a record holds a vote, a newer key without that file makes it count as lost,
+The signer could not tell that from a rotation. Now making a key also leaves an empty file, `signed/made-KEY`. A key that is new to a record, and has no such file, makes it count as lost,
 and no consumer's record is begun beside it. The same run then waits for the fourth validator, and keeps every receipt.
 
 | Option | Verdict |
 | --- | --- |
 | Take any new key for a restored one until the first vote | Founders who rotate before their first block would all wait under R4 |
 | Hold a record to its keys for good | A lone validator whose key file was damaged and put back would wait for ever |
-| **Note each key that is made here, and look until the first vote** | One more kind of empty file |
+| Note each key that is made here, and look until the first vote | Built first. It left the fork below |
+| **The same at every start, and the loss ends if the key is taken away** | The record names its last eight keys, and has one more flag |
 
-Only the last was built. A key that is brought to a record which already holds votes is not noticed.
+We guessed that a vote shows a record to be the validator's own. It shows only that it once was. Two validators of four failed over to new hosts.
+Later their repaired old hosts were given the new hosts' `signing/`, and started while the only other holder of the newest blocks was down. Each record was intact and no copy,
+so both signed within two seconds, and replaced saved blocks on both ledgers. Now they wait under R4.
+
+Unlike other losses, this one is judged afresh at each start. So a lone validator that was given a wrong key by mistake goes on once it has its own again. `validator moved` does not end it, since the record has not moved.
+The price is a wait under R4 for a key that has never signed but was made elsewhere, or by release 0.3 after a rollback.
+
+Still unnoticed: an old host that already knew the key, as when a moved home's original is started again, and a home of 0.3 that is given the key before its first start on 0.4.
 
 ## Which way it errs
 

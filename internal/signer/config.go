@@ -16,6 +16,7 @@ type Config struct {
 	// Keys are one, or two around a rotation, the newest first.
 	Keys []chain.PrivateKey
 	// MadeHere, if set, reports whether the host made a key itself, so that it has signed nowhere else.
+	// Without it every key is taken for such a one.
 	MadeHere func(chain.PublicKey) bool
 	// Checkpoint, if set, returns the host's newest, or nil. Liable, if set, speaks for sets that it does not cover.
 	Checkpoint func() *light.Checkpoint
@@ -24,6 +25,14 @@ type Config struct {
 	Retired func() bool
 	// Now is the clock that stamps the disk's files. The default is time.Now.
 	Now func() time.Time
+}
+
+// PublicKeys returns those of Keys.
+func (c *Config) PublicKeys() (keys []chain.PublicKey) {
+	for _, key := range c.Keys {
+		keys = append(keys, key.Public())
+	}
+	return keys
 }
 
 // Status is what an operator is told of a record.

@@ -13,17 +13,18 @@ import (
 
 // Inspect reads the record in a folder, which a signer may have open. Without one it fails with fs.ErrNotExist.
 func Inspect(folder string) (Status, error) {
-	found, _, err := peek(folder)
+	found, last, err := peek(folder)
 	if err != nil {
 		return Status{}, err
 	}
+	found.Lost = found.Lost || last.Keys.Brought
 	return found.Status, nil
 }
 
 // BringsKeyTo reports whether a signer with this configuration would take the record in a folder for that of other keys.
 func (c *Config) BringsKeyTo(folder string) bool {
 	_, last, err := peek(folder)
-	return err == nil && c.hasBroughtKey(last.BlankFor)
+	return err == nil && c.bringsKey(last.Keys)
 }
 
 func peek(folder string) (*state, record, error) {
@@ -37,12 +38,14 @@ func peek(folder string) (*state, record, error) {
 	return found, last, errors.Join(err, file.Close())
 }
 
-// Create leaves the record of a key that has never signed on the ledger, unless there is a record already.
-func Create(folder disk.FS, key chain.PublicKey) error {
+// Create leaves the record of keys that have never signed on the ledger, unless there is a record already.
+func Create(folder disk.FS, keys ...chain.PublicKey) error {
 	if names, err := folder.List(); err != nil || slices.Contains(names, recordName) {
 		return err
 	}
-	return (&recordFile{fs: folder, now: time.Now, blankFor: key}).rest(blank())
+	begun := blank()
+	begun.keys.Known = keys
+	return (&recordFile{fs: folder, now: time.Now}).rest(begun)
 }
 
 // Consent takes an operator's word that a copied record is the newest, and the only one in use. With force it ends

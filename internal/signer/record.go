@@ -27,9 +27,8 @@ type record struct {
 	Number uint64
 	Origin origin
 	Domain chain.Domain
-	// BlankFor is the key that the record was made for, until it holds a vote or is known to be lost.
-	BlankFor chain.PublicKey
-	Status   Status
+	Keys   keyring
+	Status Status
 }
 
 // storedTrust is written once, with the file.
@@ -40,10 +39,9 @@ type storedTrust struct {
 
 // A recordFile stores states. Most writes go in place and cost one flush, which waits for no change to the file system.
 type recordFile struct {
-	fs       disk.FS
-	now      func() time.Time
-	domain   chain.Domain
-	blankFor chain.PublicKey
+	fs     disk.FS
+	now    func() time.Time
+	domain chain.Domain
 	// file is nil until this process has made one. last and trust are what that holds.
 	file  disk.File
 	last  record
@@ -70,7 +68,7 @@ func openRecord(folder disk.FS, now func() time.Time, isNew bool) (*recordFile, 
 	file, err := folder.Open(recordName)
 	if err == nil {
 		found, f.last, err = readRecord(file, disk.LabelOf(folder))
-		f.domain, f.blankFor = f.last.Domain, f.last.BlankFor
+		f.domain = f.last.Domain
 		err = errors.Join(err, file.Close())
 	}
 	if err != nil {
@@ -104,7 +102,10 @@ func readRecord(file disk.File, label []byte) (found *state, _ record, _ error) 
 	if err != nil {
 		return nil, record{}, err
 	}
-	if found.Status = newest.Status; !found.Lost && (newest.isCopy(stamp) || newest.isBehind(label)) { // S6
+	// Each start judges its own keys.
+	found.Status, found.keys.Known = newest.Status, newest.Keys.Known
+	found.Lost = found.Lost && !newest.Keys.Brought
+	if !found.Lost && (newest.isCopy(stamp) || newest.isBehind(label)) { // S6
 		found.Lost, found.Copied = true, true
 	}
 	found.trust = readTrust(file)
@@ -175,7 +176,7 @@ func (f *recordFile) removeDraft() error {
 func (f *recordFile) rest(s *state) error { return errors.Join(f.renew(s, true), f.close()) }
 
 func (f *recordFile) overwrite(s *state) error {
-	f.last.BlankFor = f.stillBlankFor(s)
+	f.last.Keys = s.keys
 	f.last.Number, f.last.Status, f.last.Origin.Written = f.last.Number+1, s.Status, chain.TimeOf(f.now())
 	if err := f.flushLast(); err != nil {
 		return err
@@ -226,7 +227,7 @@ func (f *recordFile) replace(s *state, from origin) (err error) {
 		return err
 	}
 	from.File = stamp.Identity
-	f.last, f.trust = record{Version: formatVersion, Origin: from, Domain: f.domain, BlankFor: f.stillBlankFor(s), Status: s.Status}, s.trust
+	f.last, f.trust = record{Version: formatVersion, Origin: from, Domain: f.domain, Keys: s.keys, Status: s.Status}, s.trust
 	if t := s.trust; t.set != nil {
 		if err := trustPlace.write(f.file, codec.Encode(&storedTrust{t.height, t.providerHeight, t.set.Encode()})); err != nil {
 			return err

@@ -160,6 +160,7 @@ func (c *change) recover(at chain.Position) error {
 		}
 	}
 	c.Lost, c.Copied, c.RecoveredAt = false, false, c.Position.Height-1
+	c.keys = c.keys.with(c.signer.config.PublicKeys())
 	return nil
 }
 
@@ -186,7 +187,7 @@ func (c *change) close() error {
 		}
 	}
 	// Otherwise it could be the heir of a seat whose votes it knows nothing of.
-	if !consensus.Seats(c.trust.set, c.signer.publicKeys()) {
+	if !consensus.Seats(c.trust.set, c.signer.config.PublicKeys()) {
 		return refuse(Unsafe, "it has no seat after block %d", last.Height)
 	}
 	c.Closed = &last

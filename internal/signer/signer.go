@@ -9,7 +9,7 @@
 //	S4  It checks a certificate against a set that it has traced from its own checkpoint.
 //	S5  It closes a ledger only once its host knows of the retirement, and only where it has no lock above. It
 //	    never votes after that.
-//	S6  A record that is a copy, or is missing, may not be the newest. The signer then says that R4 applies.
+//	S6  A record that is a copy, is missing, or is that of other keys may not be the newest. The signer then says that R4 applies.
 //
 // Early votes make a calm block cost one check of a certificate: the lock, which also proves that the height before is over.
 package signer
@@ -42,6 +42,7 @@ type Signer struct {
 type state struct {
 	Status
 	trust trust
+	keys  keyring
 }
 
 var errClosed = errors.New("the signer has been closed")
@@ -58,7 +59,8 @@ func Open(config Config) (*Signer, error) {
 	if file.domain != (chain.Domain{}) && file.domain != config.Genesis.Domain {
 		return nil, errors.New("the signer's record belongs to another ledger or network")
 	}
-	if config.hasBroughtKey(file.blankFor) { // S6
+	if config.bringsKey(found.keys) { // S6
+		found.keys.Brought = !found.Lost
 		found.Lost, found.Copied = true, false
 	}
 	if file.domain = config.Genesis.Domain; found.trust.set == nil {
@@ -67,6 +69,9 @@ func Open(config Config) (*Signer, error) {
 		}
 	}
 	s := &Signer{config: config, file: file}
+	if !found.Lost {
+		found.keys = found.keys.with(s.config.PublicKeys())
+	}
 	found.trust.isCurrent = !s.isBeforeCheckpoint(found.trust)
 	// This mends a damaged copy. If it fails, it is tried again before anything is signed.
 	_ = file.store(found)
@@ -102,7 +107,7 @@ func (s *Signer) Do(request *Request) (*Reply, error) {
 func (s *Signer) do(r *Request) (*Reply, error) {
 	switch domain := s.config.Genesis.Domain; {
 	case r.Recall != nil:
-		return &Reply{Keys: s.publicKeys(), Memory: s.stored.Load().memory()}, nil
+		return &Reply{Keys: s.config.PublicKeys(), Memory: s.stored.Load().memory()}, nil
 	case r.Vote != nil:
 		return s.vote(r.Vote)
 	case r.Follow != nil:
@@ -213,21 +218,14 @@ func (s *state) standing(claimed chain.Position) *Standing {
 }
 
 func (s *Signer) key(public chain.PublicKey) (chain.PrivateKey, error) {
-	if i := slices.Index(s.publicKeys(), public); i >= 0 {
+	if i := slices.Index(s.config.PublicKeys(), public); i >= 0 {
 		return s.config.Keys[i], nil
 	}
 	return chain.PrivateKey{}, refuse(Malformed, "it does not hold key %v", public)
 }
 
-func (s *Signer) publicKeys() (keys []chain.PublicKey) {
-	for _, key := range s.config.Keys {
-		keys = append(keys, key.Public())
-	}
-	return keys
-}
-
 func (s *Signer) signWithEach(reply *Reply, digest chain.Hash) *Reply {
-	reply.Keys = s.publicKeys()
+	reply.Keys = s.config.PublicKeys()
 	for _, key := range s.config.Keys {
 		reply.Signatures = append(reply.Signatures, key.Sign(digest))
 	}

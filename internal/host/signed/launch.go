@@ -29,7 +29,7 @@ func (l Ledger) beginIfNew(config signer.Config) error {
 	since, isWhole := l.providerWholeSince()
 	hasRun := exists(markerPath(l.Home, id)) || config.Retired != nil && config.Retired()
 	if !isBrought && isWhole && since < max(l.Genesis.ProviderHeight, 1) && !hasRun && len(config.Keys) > 0 {
-		if err := signer.Create(config.Disk, config.Keys[0].Public()); err != nil {
+		if err := signer.Create(config.Disk, config.PublicKeys()...); err != nil {
 			return err
 		}
 	}
