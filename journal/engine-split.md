@@ -46,7 +46,7 @@ a peer advances a counter that all parts share. Both had to be asked exactly as 
 
 ## What it did not do
 
-- **There are as many deadlines as before.** The "47 places that set the alarm" turned out to note deadlines, and one place already set the timer from the earliest. That stays, and a test now holds it. Fewer deadlines need fewer timing rules.
+- **There are as many deadlines as before.** The 47 places that had seemed to set the alarm turned out to note deadlines, and one place already set the timer from the earliest. That stays, and a test now holds it. Fewer deadlines need fewer timing rules.
 - The classes choose only a lane. Nothing is paced or counted by class yet.
 - The engine still holds one height. `peerset`, `carry` and `voting.Tallies` each know one current set or round, and must change before several heights can be open.
 - A `peerset.Peer` is still a record on which several parts write, and `peerset.Set` has 58 methods.

@@ -95,7 +95,7 @@ That is all the room between the modelled 0.14 cores and the target of 0.16, so 
 
 ## What turns must change
 
-This list comes from reading the code. Turns work without early votes, so they can land first, with plain votes and no change to the signer. A block's **turn** is one more than the number of full blocks below it.
+This list comes from reading the code. Turns work without early votes, so they can be built first, with plain votes and no change to the signer. A block's **turn** is one more than the number of full blocks below it.
 
 | Where, under `internal/` | Change |
 | --- | --- |

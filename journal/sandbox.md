@@ -98,14 +98,14 @@ Nothing was deleted, since native programs still run. No timer or message was ad
 
 - Go records the path that replaces `harbor` in every binary. A temporary `go.work` would hide it, but chose other versions of dependencies. `-X runtime.modinfo=` works.
 - 2,560 random functions were expected to meet both miscompilations once their rewriting was taken out. They met neither. Forty live values do show the wrong remainder
-  under qemu, and that is now a test. Three families of functions did not bring out the wrong `select`, though the prototype's study had, so its test only looks at the rewritten code.
+  under qemu, and that is now a test. Three families of functions did not bring out the wrong `select`, though a trial with the prototype had, so its test only looks at the rewritten code.
 - The module form of `cli.Main` seemed to need a build tag on some sixty files. The build hides them with an overlay instead.
 - `apptest` first ran a query natively even after the module had stopped it, so an endless one hung the test. And a read of a 100 KB key failed in a module, where natively it finds nothing.
   Trying a new application from the manual found both.
 
-## For whoever launches by hash
+## What a launch by hash must handle
 
-- Size does not bound compilation. The study's 22 KB of nested loops took 22 s. A limit of 64 loops in a function refuses that one, but others surely exist. Compile first in a child
+- Size does not bound compilation. With the prototype, 22 KB of nested loops took 22 s. A limit of 64 loops in a function refuses that one, but others surely exist. Compile first in a child
   with limits of time and memory. Its timeout may withhold approval, and never decide a block. `sandbox.IsRefusal` tells which errors are the same on every node.
 - Give `Options.OnFault` the node's orderly stop. Without it a fault ends the process.
 - `Options.Cache` holds machine code, so a confined node must not be able to write another's.

@@ -85,11 +85,11 @@ I guessed that the log would always have those headers. The simulator, whose sig
 | [Two restored backups fork](bug-two-restored-backups-fork.md) | Closed. Its test used to stop at a stale read. The new one forks on 0.3.0, with backups of one block and of five |
 | [Rounds race under R4](bug-restart-on-one-link-races-rounds.md) | Closed. A node under R4 holds its skips like any other, unless the ledger has halted |
 | [New disks in a halt](bug-new-disks-in-a-halt-with-votes.md), and after a failover [no resuming](bug-move-after-failover-never-resumes.md) or [closing](bug-move-after-failover-never-closes.md) | Gone if the record survives. If it is lost too, nobody knows what it held, and those entries show why no rule may guess |
-| [A bad sector](bug-bad-sector-bricks-node.md) | Survived in the record. In the node's open segment or `voted` it still stops the start, since those may hold the only copy of a block |
+| [A bad sector](bug-bad-sector-bricks-node.md) | Survived in the record. In the node's open segment or `voted` it still stopped the start, until such files were [set aside](setting-files-aside.md) |
 
 ## What it does not give
 
-- R1 to R7 run in the node, since peers answer unsigned over its links. A signer that has lost its record therefore relies on an honest node until R4 ends.
+- R1 to R8 run in the node, since peers answer unsigned over its links. A signer that has lost its record therefore relies on an honest node until R4 ends.
 - The signer runs no block. With hostile nodes on a third of the power, it can be led to a false set. It still signs nothing twice.
 - A lock outlives its block. If every node that holds a locked block is wiped, the ledger waits until operators [abandon it](abandoning-a-block.md).
 
