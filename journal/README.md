@@ -1,0 +1,415 @@
+# The journal
+
+Each entry records a problem, what was tried, and why one option won. It describes Harbor as it was when the entry was written, so a later entry may overrule it.
+[The manual](../README.md#manual) describes Harbor as it is now.
+
+[Design decisions](#design-decisions) come first, and then [bugs](#bugs). When you add an entry, add it here too.
+
+## Design decisions
+
+### Consensus
+
+| Entry | What it decided |
+| --- | --- |
+| [own-engine](own-engine.md) | Harbor has its own two-phase protocol, as a state machine without goroutines, sockets or clocks |
+| [consensus-rules](consensus-rules.md) | How the rules for voting and restarting changed on their way from models to code |
+| [engine-split](engine-split.md) | The engine is made of parts with one job each, which write to one outbox |
+| [fair-turns](fair-turns.md) | Leaders come from a line that is placed by a hash and held still, so no minority can take turns |
+| [waiting-for-attendance](waiting-for-attendance.md) | Some leaders wait for a slow validator's commit, so that it is not banned |
+| [wrong-clocks](wrong-clocks.md) | A node calls its clock wrong only on the word of over a third of the power |
+| [short-blocks](short-blocks.md) | What shortened the waits at intervals under a second, and what failed to |
+| [quick-blocks](quick-blocks.md) | The rules for building on undecided blocks. They are modelled, and not built |
+
+### The signer, and lost disks
+
+| Entry | What it decided |
+| --- | --- |
+| [signer](signer.md) | A validator's position, votes and lock are kept apart from its node's data |
+| [signer-in-the-supervisor](signer-in-the-supervisor.md) | The supervisor runs each signer, and a missing record counts as a lost one |
+| [signer-knows-a-copy](signer-knows-a-copy.md) | A record tells a restore from a restart by its file's identity and times |
+| [lost-disks](lost-disks.md) | A validator that has lost its votes does not vouch for itself. The signer has since replaced this entry's marker files |
+| [restored-locks](restored-locks.md) | A restored validator gets its lock back from its peers before it prepares |
+| [abandoning-a-block](abandoning-a-block.md) | Only operators may give up a locked block that every node has lost |
+
+### Links, and how blocks travel
+
+| Entry | What it decided |
+| --- | --- |
+| [peer-links](peer-links.md) | A sender writes to the socket itself, and an idle link is seldom pinged |
+| [peer-protocol-by-alpn](peer-protocol-by-alpn.md) | Peers agree on their messages in the TLS handshake, apart from the ledger's rules |
+| [wide-network](wide-network.md) | Votes go to the leader and seven collectors, so each crosses the world once |
+| [block-spreading](block-spreading.md) | Transactions travel ahead of the proposal, in erasure-coded shards |
+| [streaming-blocks](streaming-blocks.md) | A block is a stream of parts, which validators check and run as they come |
+| [compact-wire](compact-wire.md) | Transactions travel in a compact form that refers to recent blocks |
+| [one-resolver](one-resolver.md) | A late block is asked for in one way after another, the cheapest first |
+| [a-way-round-a-cut](a-way-round-a-cut.md) | A validator that cannot hear the leader takes part through one that can |
+| [catch-up-pace](catch-up-pace.md) | A node that is behind asks validators and strangers in two lanes, each with a budget of bytes |
+
+### Overload and recovery
+
+| Entry | What it decided |
+| --- | --- |
+| [block-window](block-window.md) | A block holds what a quorum has offered to finish on time |
+| [bounded-recovery](bounded-recovery.md) | Dead leaders are skipped early and blocks are bounded, so a fault costs one short delay |
+| [a-regions-return](a-regions-return.md) | A backlog gets only a share of each block, behind fresh transactions |
+| [overfull-machine](overfull-machine.md) | Why 1,950 nodes on one machine collapsed: delay caused messages, which caused more delay |
+| [skip-storms](skip-storms.md) | A node whose own timers run late waits longer before it skips |
+| [old-stalls-retried](old-stalls-retried.md) | Two kinds of stall, tried again on real processes |
+
+### Floods and budgets
+
+| Entry | What it decided |
+| --- | --- |
+| [api-budget](api-budget.md) | The API has one budget of memory, and whoever holds most gives way |
+| [charging-links](charging-links.md) | A link pays for every read and frame, whether or not it makes a message |
+| [unpaid-transactions](unpaid-transactions.md) | A pool takes only as many of a sender's transactions as its balance covers |
+| [state-limit](state-limit.md) | A ledger's state has a limit and a price, which vital operations are spared |
+| [floods-by-design](floods-by-design.md) | The cheap floods that remain, and why each does |
+
+### Stake and penalties
+
+| Entry | What it decided |
+| --- | --- |
+| [ics-28](ics-28.md) | Where Harbor follows ICS-28 and Interchain Security, and where it differs |
+| [horizon](horizon.md) | One height decides what is paid, which evidence is in time, and what history is dropped |
+| [exact-slash](exact-slash.md) | Each holding records its past, so a slash falls exactly on those who backed the offence |
+| [every-backer-pays](every-backer-pays.md) | Each holder pays once, on the most that it had bonded at any proven offence |
+| [graver-offence](graver-offence.md) | No vote shortens a wait. Its rule for raising a slash was replaced in version 3 |
+| [penalty-bound](penalty-bound.md) | The ban comes within three blocks of a relay's start, and the slash five later |
+| [onsets-before-version-4](onsets-before-version-4.md) | No rule can date an outage from before version 4, so holders who left during one are spared |
+| [rewards](rewards.md) | Fees are shared out evenly over time, through one index for each asset |
+| [lazy-relays](lazy-relays.md) | A validator's relay acts when one of its nodes is about to lead, is halted or has evidence |
+
+### Transfers, and the end of a ledger
+
+| Entry | What it decided |
+| --- | --- |
+| [transfers](transfers.md) | Transfers wait in numbered queues in the state, and have no timeout |
+| [transfer-floods](transfer-floods.md) | A ledger turns a flood of transfers away while its queue is still short |
+| [keyless-accounts](keyless-accounts.md) | A payment to an account without a key is refused or passed on |
+| [names-and-takeovers](names-and-takeovers.md) | A name means the newest ledger that has launched under it |
+| [the-end-of-a-ledger](the-end-of-a-ledger.md) | The provider keeps each consumer's tip, and each home a copy of a retired ledger's state |
+| [the-provider-records-the-end](the-provider-records-the-end.md) | The provider records a retired ledger's last block, and everything else reads that record |
+
+### Clients
+
+| Entry | What it decided |
+| --- | --- |
+| [verified-queries](verified-queries.md) | Clients verify queries, events and expiry, as well as receipts |
+| [liable-sets](liable-sets.md) | A validator set is believed only while its stake can be slashed |
+| [fresh-proof](fresh-proof.md) | A node that has been out of touch is current again only by evidence that cannot be old |
+| [proof-of-standing](proof-of-standing.md) | A client's nonce proves which block is the newest, with no clock |
+| [clients-on-standing](clients-on-standing.md) | Which calls of the Go client wait for that proof |
+| [typescript-on-standing](typescript-on-standing.md) | The same in TypeScript, whose readers of stored records are generated from the Go types |
+| [leaving-an-entry-node](leaving-an-entry-node.md) | A client stays with a node while its heartbeats say that it is alive and current |
+| [ordered-series](ordered-series.md) | A series starts with 64 transactions under way, and adds one for each success |
+| [batches](batches.md) | A batch records each transaction before sending it, and one that is signed offline accepts any fee |
+| [account-history](account-history.md) | An account's history is a command of its own, so deposits never rest on an index |
+| [defaults-of-proxies-and-grpc](defaults-of-proxies-and-grpc.md) | Health checks take any method, and pages fit gRPC's 4 MiB |
+| [explorer](explorer.md) | The explorer is a static page on the public API |
+
+### Applications
+
+| Entry | What it decided |
+| --- | --- |
+| [application-interface](application-interface.md) | An application has typed state, and can move funds but not make them |
+| [described-applications](described-applications.md) | Nodes describe an application by reflection, and clients encode from that description |
+| [builders-arguments](builders-arguments.md) | A command signs only what the ledger will read as the user meant it |
+| [fee-credit](fee-credit.md) | A sponsor pays a player's fees in advance, as credit |
+| [shared-queue-name](shared-queue-name.md) | A program refuses to start if an application has two collections with one name |
+| [sandbox](sandbox.md) | A builder's code can run as metered WebAssembly, whose memory is reset after each call |
+
+### Storage
+
+| Entry | What it decided |
+| --- | --- |
+| [encoding](encoding.md) | Whatever is hashed or signed has exactly one encoding |
+| [state-tree](state-tree.md) | The state is a crit-bit trie |
+| [flat-state](flat-state.md) | A block copies the trie's paths in batches, so readers need no lock |
+| [state-on-disk](state-on-disk.md) | A node saves snapshots and replays blocks, and does not write its state at every block |
+| [block-log](block-log.md) | Blocks lie in plain files of 512 heights each |
+| [written-once](written-once.md) | A block is written once, at its vote, and pruning keeps certificates until the horizon |
+| [failed-flush](failed-flush.md) | Every start writes its open files again, since a failed flush leaves no sign |
+| [setting-files-aside](setting-files-aside.md) | A file with a bad sector is set aside, and what it still holds is copied out |
+
+### Operating and upgrading
+
+| Entry | What it decided |
+| --- | --- |
+| [supervisor](supervisor.md) | Each ledger has a process of its own, under one supervisor |
+| [what-an-operator-is-told](what-an-operator-is-told.md) | One status feeds the table, the log and the metrics |
+| [repairing-a-home](repairing-a-home.md) | The supervisor checks a home's files, and fetches damaged ones again |
+| [renewing-trust-while-running](renewing-trust-while-running.md) | A running node takes up its home's renewed checkpoint |
+| [encrypted-keys](encrypted-keys.md) | Keys are encrypted in the age format |
+| [free-room-in-fragments](free-room-in-fragments.md) | Free disk space is counted in the file system's fragments |
+| [rules-version](rules-version.md) | Each ledger moves to new rules by itself, once a quorum has them |
+| [planned-restart](planned-restart.md) | A release that changes the links needs a restart of all validators at an agreed time |
+| [old-programs-dropped](old-programs-dropped.md) | Peers of releases 0.1 and 0.2 are dropped, though their data still opens |
+
+### Processor time
+
+| Entry | What it decided |
+| --- | --- |
+| [signatures](signatures.md) | Signatures are checked in batches, with one term for each key |
+| [vector-signatures](vector-signatures.md) | Those batches run in AVX-512's lanes |
+| [four-lanes](four-lanes.md) | The same code runs in AVX2's four lanes |
+| [hashing-on-intel](hashing-on-intel.md) | Hashing clears the upper vector halves first, since Intel's processors stall otherwise |
+| [running-blocks](running-blocks.md) | A block's entries are fetched ahead, from huge pages |
+| [running-without-reflection](running-without-reflection.md) | Values are encoded from a list of offsets, with no generated code |
+| [entry-cost](entry-cost.md) | Compact receipts and fewer, larger requests make a transaction cheaper for its entry node |
+
+### Measurements
+
+| Entry | What it records |
+| --- | --- |
+| [one-machine](one-machine.md) | The first profile of 150 validators on one machine |
+| [second-profile](second-profile.md) | Where a node's time went next |
+| [third-profile](third-profile.md) | Each part of a loaded node, beside the least that it could cost |
+| [half-the-cost](half-the-cost.md) | An attempt to halve a loaded node's cost, which fell short |
+| [full-size](full-size.md) | The pipelined engine on 150 machines |
+| [release-at-full-size](release-at-full-size.md) | Release 0.2.0 on 150 machines |
+| [timed-in-turn](timed-in-turn.md) | All that fits one machine, timed again with the builds in turn |
+| [timing-every-feature](timing-every-feature.md) | What timing each feature found to be slow |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of release 0.3.0 cost |
+
+### Testing and reviews
+
+| Entry | What it records |
+| --- | --- |
+| [simulator](simulator.md) | The real engine runs from a seed, and its adversaries stand outside it |
+| [simulated-costs](simulated-costs.md) | The simulator charges for computing and bandwidth, so that it shows waits |
+| [random-exam](random-exam.md) | Faults are a schedule in plain text, which a seed can draw |
+| [planted-bugs](planted-bugs.md) | Each promise has planted bugs, to show that its checker can fail |
+| [cross-chain-model](cross-chain-model.md) | A model accounts for every unit of stake through random histories |
+| [one-history](one-history.md) | That one model covers transfers, launches and takeovers too |
+| [audit](audit.md) | The audit shares no rule with the node |
+| [independent-check](independent-check.md) | The witness was written from the manual, as a check on the audit and the client |
+| [wide-exam](wide-exam.md) | One host starts all the others on one schedule |
+| [changed-tests](changed-tests.md) | Whether the tests that release 0.2.0 changed are still as strict |
+| [review](review.md) | A reading of the code, and of what it assumes of its libraries |
+| [engine-review](engine-review.md) | A reading of the pipelined engine against the rules of consensus |
+| [second-reading](second-reading.md) | A reading of the fixes for liability, penalties and outages |
+
+## Bugs
+
+Each `bug-*` file is listed once, without that prefix. Most are fixed. The README lists those that are [still open](../README.md#known-issues), and those that are [limits by design](../README.md#limits-by-design).
+
+### Bugs: consensus and recovery
+
+- **Lost or restored disks:**
+  [emptied-backup-forks-later-ledger](bug-emptied-backup-forks-later-ledger.md), [emptied-folders-fork-later-ledger](bug-emptied-folders-fork-later-ledger.md), [far-standby-never-recovers](bug-far-standby-never-recovers.md),
+  [gap-two-lost-disks-fork](bug-gap-two-lost-disks-fork.md), [known-03-restart-behind-a-cut](bug-known-03-restart-behind-a-cut.md), [known-27-wiped-old-set-vouches](bug-known-27-wiped-old-set-vouches.md),
+  [lone-node-vote-blocks-new-disks](bug-lone-node-vote-blocks-new-disks.md), [moved-validators-never-resume-consumer](bug-moved-validators-never-resume-consumer.md), [new-disks-in-a-halt-with-votes](bug-new-disks-in-a-halt-with-votes.md),
+  [read-only-keys-keep-ledger-down](bug-read-only-keys-keep-ledger-down.md), [restart-on-one-link-races-rounds](bug-restart-on-one-link-races-rounds.md), [standby-never-recovers](bug-standby-never-recovers.md),
+  [standby-wiped-in-halt](bug-standby-wiped-in-halt.md), [two-restored-backups-fork](bug-two-restored-backups-fork.md), [wiped-founder-sees-twin](bug-wiped-founder-sees-twin.md)
+- **Stale answers from a node that was cut off, frozen or slow:**
+  [clock-step-on-far-link-never-serves](bug-clock-step-on-far-link-never-serves.md), [handover-leaves-stale-node](bug-handover-leaves-stale-node.md), [paused-node-serves-stale](bug-paused-node-serves-stale.md),
+  [replay-greeting-hides-handover](bug-replay-greeting-hides-handover.md), [returning-node-serves-stale](bug-returning-node-serves-stale.md), [slow-clock-hides-slow-link](bug-slow-clock-hides-slow-link.md),
+  [slow-link-serves-stale](bug-slow-link-serves-stale.md), [thawed-node-answers-old-state](bug-thawed-node-answers-old-state.md), [thawed-node-believes-wiped-peer](bug-thawed-node-believes-wiped-peer.md),
+  [wiped-node-forgets-handover](bug-wiped-node-forgets-handover.md), [wiped-peer-vouches-for-stale-node](bug-wiped-peer-vouches-for-stale-node.md)
+- **Peers of releases 0.1 and 0.2:**
+  [follower-of-older-peers-stops](bug-follower-of-older-peers-stops.md), [old-peers-vouch-over-slow-link](bug-old-peers-vouch-over-slow-link.md), [older-lock-loses-its-block](bug-older-lock-loses-its-block.md),
+  [older-peers-behind-cut-halt-never-ends](bug-older-peers-behind-cut-halt-never-ends.md), [older-replay-hides-handover](bug-older-replay-hides-handover.md), [wiped-node-behind-cut-among-old](bug-wiped-node-behind-cut-among-old.md)
+- **Long stalls and halts:**
+  [gap-halted-consumer-saves-late](bug-gap-halted-consumer-saves-late.md), [gap-halted-consumer-unreadable](bug-gap-halted-consumer-unreadable.md), [rounds-fill-memory](bug-rounds-fill-memory.md),
+  [set-shrinks-node-panics](bug-set-shrinks-node-panics.md), [stake-to-stopped-validators-stalls](bug-stake-to-stopped-validators-stalls.md), [stall-grows-empty-blocks](bug-stall-grows-empty-blocks.md),
+  [stall-keeps-full-blocks](bug-stall-keeps-full-blocks.md), [two-wiped-quorum-takes-no-packet](bug-two-wiped-quorum-takes-no-packet.md), [votes-rewrite-needs-room](bug-votes-rewrite-needs-room.md),
+  [whale-down-halt-never-ends](bug-whale-down-halt-never-ends.md)
+- **Slow or distant validators that did not attend:**
+  [distant-validator-banned](bug-distant-validator-banned.md), [far-validator-never-attends](bug-far-validator-never-attends.md), [far-validator-never-rejoins](bug-far-validator-never-rejoins.md),
+  [gap-delay-bans-honest-validator](bug-gap-delay-bans-honest-validator.md), [slow-disk-never-attends](bug-slow-disk-never-attends.md)
+- **Catching up, and thin links:**
+  [catch-up-floods-own-link](bug-catch-up-floods-own-link.md), [follower-never-finds-old-blocks](bug-follower-never-finds-old-blocks.md), [followers-delay-sparing](bug-followers-delay-sparing.md),
+  [interrupted-restore-spins](bug-interrupted-restore-spins.md), [overtaken-validator-not-told](bug-overtaken-validator-not-told.md), [standby-validators-lock-out-followers](bug-standby-validators-lock-out-followers.md),
+  [strangers-starve-catch-up](bug-strangers-starve-catch-up.md), [thin-link-collapses](bug-thin-link-collapses.md), [thin-link-still-bans](bug-thin-link-still-bans.md)
+- **Overload:**
+  [known-01-full-machines-collapse](bug-known-01-full-machines-collapse.md), [known-02-skip-storms](bug-known-02-skip-storms.md), [known-04-sudden-load-waits](bug-known-04-sudden-load-waits.md),
+  [known-08-full-links-collapse](bug-known-08-full-links-collapse.md), [known-31-delayed-height-strands](bug-known-31-delayed-height-strands.md), [restarts-collapse-1950-nodes](bug-restarts-collapse-1950-nodes.md)
+- **Wrong clocks on a node:**
+  [allowed-clock-halts-consumer](bug-allowed-clock-halts-consumer.md), [fast-clock-never-corrected](bug-fast-clock-never-corrected.md)
+- **Floods, and inputs without a bound:**
+  [answer-decodes-to-gigabytes](bug-answer-decodes-to-gigabytes.md), [api-error-echo-takes-memory](bug-api-error-echo-takes-memory.md), [api-large-frames-take-memory](bug-api-large-frames-take-memory.md),
+  [api-metrics-held-by-four-calls](bug-api-metrics-held-by-four-calls.md), [free-undelegations-slow-everyone](bug-free-undelegations-slow-everyone.md), [handshake-flood-outruns-throttle](bug-handshake-flood-outruns-throttle.md),
+  [padded-packets-fill-blocks](bug-padded-packets-fill-blocks.md)
+
+### Bugs: storage
+
+- **Bad sectors and damaged files:**
+  [bad-sector-bricks-node](bug-bad-sector-bricks-node.md), [bad-sector-hides-segment](bug-bad-sector-hides-segment.md), [damaged-block-never-refetched](bug-damaged-block-never-refetched.md),
+  [mending-drops-what-a-read-error-hid](bug-mending-drops-what-a-read-error-hid.md), [passing-error-stops-ledger](bug-passing-error-stops-ledger.md), [passing-read-error-loses-headers](bug-passing-read-error-loses-headers.md),
+  [pruned-bad-sector-never-mended](bug-pruned-bad-sector-never-mended.md), [read-error-amid-pruning-loses-headers](bug-read-error-amid-pruning-loses-headers.md), [read-error-deletes-snapshots](bug-read-error-deletes-snapshots.md),
+  [scattered-damage-stops-ledger](bug-scattered-damage-stops-ledger.md)
+- **Pruning, full disks and the index:**
+  [export-fills-disk](bug-export-fills-disk.md), [fetched-block-called-pruned](bug-fetched-block-called-pruned.md), [full-disk-pruning-loses-certificates](bug-full-disk-pruning-loses-certificates.md),
+  [index-after-pruning-never-starts](bug-index-after-pruning-never-starts.md), [index-follower-damaged-first-state](bug-index-follower-damaged-first-state.md), [index-stuck-without-new-blocks](bug-index-stuck-without-new-blocks.md),
+  [keep-blocks-cannot-clear-disk](bug-keep-blocks-cannot-clear-disk.md), [known-16-pruned-certificates-lost](bug-known-16-pruned-certificates-lost.md), [pruning-cannot-clear-full-disk](bug-pruning-cannot-clear-full-disk.md)
+
+### Bugs: stake and transfers
+
+- **Who pays for downtime:**
+  [ban-makes-order-of-reports-matter](bug-ban-makes-order-of-reports-matter.md), [cutoff-in-pause-spares-leavers](bug-cutoff-in-pause-spares-leavers.md), [early-leaver-skips-downtime-slash](bug-early-leaver-skips-downtime-slash.md),
+  [halt-moves-outage-start](bug-halt-moves-outage-start.md), [known-09-downtime-lost-at-retirement](bug-known-09-downtime-lost-at-retirement.md), [known-10-downtime-dodged](bug-known-10-downtime-dodged.md),
+  [known-23-late-report-after-unjail](bug-known-23-late-report-after-unjail.md), [known-23-leavers-skip-downtime-slash](bug-known-23-leavers-skip-downtime-slash.md), [leaver-pays-for-later-outage](bug-leaver-pays-for-later-outage.md),
+  [paused-window-put-off](bug-paused-window-put-off.md), [paused-window-spares-late-leaver](bug-paused-window-spares-late-leaver.md), [raise-under-way-excuses-nothing](bug-raise-under-way-excuses-nothing.md),
+  [relapse-after-jail-spares-leavers](bug-relapse-after-jail-spares-leavers.md), [unjailed-before-upgrade-spares-leavers](bug-unjailed-before-upgrade-spares-leavers.md)
+- **Evidence and slashes:**
+  [evidence-after-halt-too-old](bug-evidence-after-halt-too-old.md), [gap-penalty-exceeds-stake-at-infraction](bug-gap-penalty-exceeds-stake-at-infraction.md),
+  [halted-consumer-ignores-double-sign](bug-halted-consumer-ignores-double-sign.md), [outbox-evidence-stranded](bug-outbox-evidence-stranded.md), [retired-ledger-deletes-evidence](bug-retired-ledger-deletes-evidence.md),
+  [spare-relay-stuck-on-old-evidence](bug-spare-relay-stuck-on-old-evidence.md)
+- **Withdrawals:**
+  [all-in-holder-cannot-leave](bug-all-in-holder-cannot-leave.md), [gap-dead-consumer-freezes-unbonding](bug-gap-dead-consumer-freezes-unbonding.md), [gap-stake-paid-without-acknowledgement](bug-gap-stake-paid-without-acknowledgement.md),
+  [interval-vote-freezes-withdrawals](bug-interval-vote-freezes-withdrawals.md), [last-validator-traps-delegators](bug-last-validator-traps-delegators.md), [latest-payout-too-early](bug-latest-payout-too-early.md),
+  [provider-fee-vote-locks-stake](bug-provider-fee-vote-locks-stake.md), [redelegate-all-refused](bug-redelegate-all-refused.md), [stake-show-too-much-work](bug-stake-show-too-much-work.md)
+- **Votes, and retirement by timeout:**
+  [gap-relay-outage-ends-consumer](bug-gap-relay-outage-ends-consumer.md), [healthy-consumer-retired](bug-healthy-consumer-retired.md), [ninth-vote-drops-the-first](bug-ninth-vote-drops-the-first.md),
+  [vote-by-ignores-older-periods](bug-vote-by-ignores-older-periods.md), [vote-restarts-retirement](bug-vote-restarts-retirement.md), [withdraw-refused-by-margins](bug-withdraw-refused-by-margins.md),
+  [withdraw-says-done-but-vote-counts](bug-withdraw-says-done-but-vote-counts.md)
+- **Transfers and fees:**
+  [bare-packets-hold-back-transfers](bug-bare-packets-hold-back-transfers.md), [fresh-fees-wait-for-backlog](bug-fresh-fees-wait-for-backlog.md), [gap-fee-backlog-takes-longer](bug-gap-fee-backlog-takes-longer.md),
+  [known-19-transfer-flood-fails-others](bug-known-19-transfer-flood-fails-others.md), [refused-arrivals-close-the-exit](bug-refused-arrivals-close-the-exit.md), [reserves-miss-old-launches](bug-reserves-miss-old-launches.md),
+  [spared-destination-still-fails](bug-spared-destination-still-fails.md)
+- **Relays:**
+  [new-link-waits-a-block](bug-new-link-waits-a-block.md), [relay-misses-former-validators](bug-relay-misses-former-validators.md), [relay-sticks-to-cut-off-node](bug-relay-sticks-to-cut-off-node.md),
+  [spare-relay-never-follows-moves](bug-spare-relay-never-follows-moves.md), [star-halt-needs-hubs-relay](bug-star-halt-needs-hubs-relay.md)
+
+### Bugs: the end of a ledger
+
+- **Closings, and validators that leave:**
+  [clock-warning-leaver-safe](bug-clock-warning-leaver-safe.md), [ended-ledger-never-closes](bug-ended-ledger-never-closes.md), [known-11-unknown-for-ever](bug-known-11-unknown-for-ever.md),
+  [last-holder-leaves-with-closings](bug-last-holder-leaves-with-closings.md), [leaver-never-safe-after-forced-takeover](bug-leaver-never-safe-after-forced-takeover.md),
+  [leaver-never-safe-after-stayers-failover](bug-leaver-never-safe-after-stayers-failover.md), [leaver-safe-before-closing](bug-leaver-safe-before-closing.md), [leaver-safe-with-unheard-closing](bug-leaver-safe-with-unheard-closing.md),
+  [move-after-failover-never-closes](bug-move-after-failover-never-closes.md), [node-started-at-retirement-is-not-told](bug-node-started-at-retirement-is-not-told.md), [private-apis-never-final](bug-private-apis-never-final.md),
+  [private-apis-rotation-unknown](bug-private-apis-rotation-unknown.md), [replay-erases-closings](bug-replay-erases-closings.md), [rotated-keys-never-close](bug-rotated-keys-never-close.md),
+  [rotation-strands-retired-ledger](bug-rotation-strands-retired-ledger.md), [safe-to-stop-too-early](bug-safe-to-stop-too-early.md), [slot-reuse-strands-late-validator](bug-slot-reuse-strands-late-validator.md),
+  [slot-taken-before-closing](bug-slot-taken-before-closing.md), [status-safe-before-new-ledger-starts](bug-status-safe-before-new-ledger-starts.md), [untold-holder-forgets-closings](bug-untold-holder-forgets-closings.md),
+  [upgraded-nodes-close-too-early](bug-upgraded-nodes-close-too-early.md)
+- **Exports and successors:**
+  [approval-trusts-a-file](bug-approval-trusts-a-file.md), [busy-node-fails-export](bug-busy-node-fails-export.md), [export-calls-old-state-final](bug-export-calls-old-state-final.md),
+  [failed-over-validators-approve-stale](bug-failed-over-validators-approve-stale.md), [force-for-program-waives-takeover-check](bug-force-for-program-waives-takeover-check.md),
+  [forced-takeover-from-height-0](bug-forced-takeover-from-height-0.md), [funded-takeover-cannot-pass](bug-funded-takeover-cannot-pass.md), [gap-successor-drops-saved-payment](bug-gap-successor-drops-saved-payment.md),
+  [large-ledger-has-no-successor](bug-large-ledger-has-no-successor.md), [locked-validators-approve-stale](bug-locked-validators-approve-stale.md), [no-export-after-stake-moves](bug-no-export-after-stake-moves.md),
+  [no-successor-without-a-block](bug-no-successor-without-a-block.md), [oversized-successor-never-gets-state](bug-oversized-successor-never-gets-state.md), [retired-ledger-moves-under-takeover](bug-retired-ledger-moves-under-takeover.md),
+  [second-launch-is-silent-copy](bug-second-launch-is-silent-copy.md), [state-over-1gib-cannot-be-fetched](bug-state-over-1gib-cannot-be-fetched.md), [successor-fee-locks-holders](bug-successor-fee-locks-holders.md),
+  [takeover-rolls-version-back](bug-takeover-rolls-version-back.md), [undealt-ledger-has-no-successor](bug-undealt-ledger-has-no-successor.md), [wiped-nodes-confirm-final-export](bug-wiped-nodes-confirm-final-export.md)
+- **Reading a retired ledger:**
+  [genesis-search-cut-at-5s](bug-genesis-search-cut-at-5s.md), [known-06-retired-receipts-stop-verifying](bug-known-06-retired-receipts-stop-verifying.md),
+  [pruned-retired-ledger-refuses-queries](bug-pruned-retired-ledger-refuses-queries.md), [retired-after-restart](bug-retired-after-restart.md), [retired-ledger-unreadable](bug-retired-ledger-unreadable.md),
+  [retired-node-forgets-it-is-behind](bug-retired-node-forgets-it-is-behind.md), [retired-node-ignores-tip](bug-retired-node-ignores-tip.md), [rolling-upgrade-keeps-no-tip](bug-rolling-upgrade-keeps-no-tip.md)
+- **Which blocks a takeover kept or undid:**
+  [history-lists-undone](bug-history-lists-undone.md), [history-lists-what-was-undone-meanwhile](bug-history-lists-what-was-undone-meanwhile.md), [known-30-events-emit-undone-blocks](bug-known-30-events-emit-undone-blocks.md),
+  [minority-down-undone-says-succeeded](bug-minority-down-undone-says-succeeded.md), [slow-clock-frozen-node-hides-end](bug-slow-clock-frozen-node-hides-end.md), [slow-clock-undone-says-succeeded](bug-slow-clock-undone-says-succeeded.md),
+  [slow-holder-outrun](bug-slow-holder-outrun.md), [ts-frozen-first-provider](bug-ts-frozen-first-provider.md), [ts-lineage-on-one-nodes-word](bug-ts-lineage-on-one-nodes-word.md),
+  [ts-undone-succeeds-one-provider-node-frozen](bug-ts-undone-succeeds-one-provider-node-frozen.md), [ts-verifies-undone-receipt](bug-ts-verifies-undone-receipt.md), [undone-payment-says-succeeded](bug-undone-payment-says-succeeded.md)
+- **Names and ports that passed to another ledger:**
+  [first-header-counts-as-growth](bug-first-header-counts-as-growth.md), [follow-never-finds-successor](bug-follow-never-finds-successor.md), [glance-at-reused-port](bug-glance-at-reused-port.md),
+  [name-reads-retired-ledger](bug-name-reads-retired-ledger.md), [own-follower-name-reads-retired](bug-own-follower-name-reads-retired.md), [pinned-node-pays-old-currency](bug-pinned-node-pays-old-currency.md),
+  [renamed-successor-says-expired](bug-renamed-successor-says-expired.md), [show-expired-at-predecessors-node](bug-show-expired-at-predecessors-node.md),
+  [show-expired-past-namesakes-last-blocks](bug-show-expired-past-namesakes-last-blocks.md), [show-expired-while-provider-down](bug-show-expired-while-provider-down.md), [sign-only-guesses-asset](bug-sign-only-guesses-asset.md),
+  [ts-follower-by-id-refuses-namesake](bug-ts-follower-by-id-refuses-namesake.md), [ts-never-settles-after-takeover](bug-ts-never-settles-after-takeover.md), [ts-other-ledger-at-the-port](bug-ts-other-ledger-at-the-port.md),
+  [vault-cannot-name-predecessor](bug-vault-cannot-name-predecessor.md)
+
+### Bugs: clients
+
+- **A transaction's fate:**
+  [after-calls-saved-expired](bug-after-calls-saved-expired.md), [expired-send-takes-minutes](bug-expired-send-takes-minutes.md), [fast-clock-pay-hangs](bug-fast-clock-pay-hangs.md),
+  [follower-undecided-at-exact-expiry](bug-follower-undecided-at-exact-expiry.md), [go-resend-says-expired](bug-go-resend-says-expired.md), [resend-says-sign-again](bug-resend-says-sign-again.md),
+  [ts-halted-refusal-but-held](bug-ts-halted-refusal-but-held.md), [ts-junk-delays-expiry](bug-ts-junk-delays-expiry.md), [ts-refused-but-saved](bug-ts-refused-but-saved.md),
+  [ts-refused-resend-pays-twice](bug-ts-refused-resend-pays-twice.md)
+- **Events, cursors and history:**
+  [events-run-on-at-slow-blocks](bug-events-run-on-at-slow-blocks.md), [follow-quits-when-archive-restarts](bug-follow-quits-when-archive-restarts.md), [follower-quits-after-outage](bug-follower-quits-after-outage.md),
+  [history-asks-at-each-page](bug-history-asks-at-each-page.md), [known-13-history-omits-lines](bug-known-13-history-omits-lines.md), [plain-events-need-provider](bug-plain-events-need-provider.md),
+  [provider-cursor-skips-deposits](bug-provider-cursor-skips-deposits.md), [quiet-follower-cannot-resume](bug-quiet-follower-cannot-resume.md), [ts-empty-account-reads-everyone](bug-ts-empty-account-reads-everyone.md),
+  [ts-events-end-at-stale-node](bug-ts-events-end-at-stale-node.md), [ts-events-end-early-after-restart](bug-ts-events-end-early-after-restart.md), [wrong-clock-events-never-end](bug-wrong-clock-events-never-end.md)
+- **Receipts and old sets:**
+  [gap-vault-cannot-verify-old-receipt](bug-gap-vault-cannot-verify-old-receipt.md), [known-29-stripped-receipt-verifies](bug-known-29-stripped-receipt-verifies.md), [paid-set-shown-liable](bug-paid-set-shown-liable.md),
+  [receipt-added-field-verifies](bug-receipt-added-field-verifies.md), [refresh-keeps-forged-receipt](bug-refresh-keeps-forged-receipt.md), [ts-receipt-from-old-checkpoint](bug-ts-receipt-from-old-checkpoint.md),
+  [ts-receipt-loses-bom](bug-ts-receipt-loses-bom.md), [vault-misses-receipt-of-quiet-home](bug-vault-misses-receipt-of-quiet-home.md)
+- **Silent nodes, short deadlines and thin links:**
+  [go-stuck-below-27kb](bug-go-stuck-below-27kb.md), [junk-holds-follower](bug-junk-holds-follower.md), [query-hides-why-nodes-cannot-answer](bug-query-hides-why-nodes-cannot-answer.md),
+  [short-deadline-needs-provider](bug-short-deadline-needs-provider.md), [short-deadline-spent-on-frozen-provider](bug-short-deadline-spent-on-frozen-provider.md),
+  [short-deadline-stuck-at-first-deposit](bug-short-deadline-stuck-at-first-deposit.md), [slow-blocks-unusable-without-provider](bug-slow-blocks-unusable-without-provider.md),
+  [thin-link-reader-stuck-for-good](bug-thin-link-reader-stuck-for-good.md), [thinner-link-still-stuck](bug-thinner-link-still-stuck.md), [ts-hangs-on-half-answer](bug-ts-hangs-on-half-answer.md),
+  [ts-provider-liar-keeps-turn](bug-ts-provider-liar-keeps-turn.md), [ts-thin-link-reader-stuck](bug-ts-thin-link-reader-stuck.md)
+- **Following validators that move:**
+  [follower-home-never-learns-moves](bug-follower-home-never-learns-moves.md), [go-client-keeps-its-urls](bug-go-client-keeps-its-urls.md), [go-merge-never-follows](bug-go-merge-never-follows.md),
+  [merge-moves-profile-back](bug-merge-moves-profile-back.md), [merge-undoes-fresh-network-file](bug-merge-undoes-fresh-network-file.md), [short-runs-never-follow](bug-short-runs-never-follow.md),
+  [ts-client-keeps-its-urls](bug-ts-client-keeps-its-urls.md), [ts-dies-of-published-address](bug-ts-dies-of-published-address.md), [ts-profile-loses-ports-and-currency](bug-ts-profile-loses-ports-and-currency.md)
+- **Batches that paid twice, stuck or misreported:**
+  [batch-cut-copy-pays-twice](bug-batch-cut-copy-pays-twice.md), [batch-ignores-fee-credit](bug-batch-ignores-fee-credit.md), [batch-ignores-first-state-takeover](bug-batch-ignores-first-state-takeover.md),
+  [batch-linked-folder-pays-twice](bug-batch-linked-folder-pays-twice.md), [batch-lists-unchecked-rows-as-paid](bug-batch-lists-unchecked-rows-as-paid.md), [batch-lost-journal-pays-twice](bug-batch-lost-journal-pays-twice.md),
+  [batch-pays-twice-on-copy](bug-batch-pays-twice-on-copy.md), [batch-pays-twice-on-guessed-asset](bug-batch-pays-twice-on-guessed-asset.md), [batch-refused-row-blocks-rest](bug-batch-refused-row-blocks-rest.md),
+  [batch-relinked-file-pays-twice](bug-batch-relinked-file-pays-twice.md), [batch-stuck-after-fast-clock](bug-batch-stuck-after-fast-clock.md), [batch-stuck-after-takeover](bug-batch-stuck-after-takeover.md),
+  [batch-unchecked-with-provider-up](bug-batch-unchecked-with-provider-up.md), [batch-waits-for-other-ledger](bug-batch-waits-for-other-ledger.md), [copy-pays-undone-rows](bug-copy-pays-undone-rows.md),
+  [ctrl-c-batch-says-none-paid](bug-ctrl-c-batch-says-none-paid.md), [damaged-label-hides-batch](bug-damaged-label-hides-batch.md), [finished-batch-leaves-marker](bug-finished-batch-leaves-marker.md),
+  [gap-changed-batch-pays-twice](bug-gap-changed-batch-pays-twice.md), [grandparent-export-pays-twice](bug-grandparent-export-pays-twice.md), [overlap-advice-leaves-row-unpaid](bug-overlap-advice-leaves-row-unpaid.md),
+  [refused-batch-counts-as-partly-paid](bug-refused-batch-counts-as-partly-paid.md), [suspended-batch-says-undone-paid](bug-suspended-batch-says-undone-paid.md), [two-runs-race-for-a-marker](bug-two-runs-race-for-a-marker.md),
+  [upgrade-strands-unfinished-batch](bug-upgrade-strands-unfinished-batch.md)
+- **Tables and flags that were misread:**
+  [batch-currency-word-pays-other-number](bug-batch-currency-word-pays-other-number.md), [batch-ditto-marks-drop-rows](bug-batch-ditto-marks-drop-rows.md), [batch-pays-balance-column](bug-batch-pays-balance-column.md),
+  [batch-pays-gross-beside-netamount](bug-batch-pays-gross-beside-netamount.md), [batch-stray-comma-pays-other-number](bug-batch-stray-comma-pays-other-number.md), [empty-after-pays-anyway](bug-empty-after-pays-anyway.md),
+  [flag-slips-pay-or-drop](bug-flag-slips-pay-or-drop.md), [sheets-currency-gaps](bug-sheets-currency-gaps.md)
+- **The explorer:**
+  [explorer-activity-of-missing-blocks](bug-explorer-activity-of-missing-blocks.md), [explorer-activity-rows](bug-explorer-activity-rows.md), [explorer-calls-dead-validator-back](bug-explorer-calls-dead-validator-back.md),
+  [explorer-counts-all-updates-missing](bug-explorer-counts-all-updates-missing.md), [explorer-hides-unread-currencies](bug-explorer-hides-unread-currencies.md), [explorer-search-denies-pruned](bug-explorer-search-denies-pruned.md),
+  [explorer-shows-memo-as-account](bug-explorer-shows-memo-as-account.md), [known-25-naming-the-down](bug-known-25-naming-the-down.md)
+
+### Bugs: builders' applications
+
+- **Signing something other than what was given:**
+  [builder-capitals-skip-probe](bug-builder-capitals-skip-probe.md), [builder-pads-array-of-strict-items](bug-builder-pads-array-of-strict-items.md), [builder-pads-array-under-a-rule](bug-builder-pads-array-under-a-rule.md),
+  [builder-signs-other-than-given](bug-builder-signs-other-than-given.md), [custom-json-signs-other-amount](bug-custom-json-signs-other-amount.md), [default-passes-for-count](bug-default-passes-for-count.md),
+  [encoded-form-signs-defaults](bug-encoded-form-signs-defaults.md), [false-description](bug-false-description.md), [namesake-application-signs-wrong-body](bug-namesake-application-signs-wrong-body.md),
+  [sound-lists-refused](bug-sound-lists-refused.md), [ts-mint-misorders-attributes](bug-ts-mint-misorders-attributes.md)
+- **Code that loops, recurses or crashes:**
+  [deep-tx-kills-replay](bug-deep-tx-kills-replay.md), [expired-tx-kills-again](bug-expired-tx-kills-again.md), [known-07-looping-query-hangs-reads](bug-known-07-looping-query-hangs-reads.md),
+  [one-argument-makes-block-unreadable](bug-one-argument-makes-block-unreadable.md), [read-of-saved-tx-kills-nodes](bug-read-of-saved-tx-kills-nodes.md), [recursive-handler-kills-nodes](bug-recursive-handler-kills-nodes.md),
+  [recursive-query-kills-ledger](bug-recursive-query-kills-ledger.md), [slow-builder-query-starves-reads](bug-slow-builder-query-starves-reads.md)
+- **Declarations and versions:**
+  [check-skipped-for-pointer-arguments](bug-check-skipped-for-pointer-arguments.md), [dropped-mark-stops-upgrade](bug-dropped-mark-stops-upgrade.md), [freeing-funds-ignores-version](bug-freeing-funds-ignores-version.md),
+  [fund-takes-applications-keyless-account](bug-fund-takes-applications-keyless-account.md), [old-program-verifies-wrong-answer](bug-old-program-verifies-wrong-answer.md), [pay-since-breaks-provider](bug-pay-since-breaks-provider.md),
+  [twin-collections-unnoticed](bug-twin-collections-unnoticed.md)
+
+### Bugs: operating
+
+- **Keys, rotation and failover:**
+  [abandoned-failover-kills-network](bug-abandoned-failover-kills-network.md), [damaged-signing-key](bug-damaged-signing-key.md), [failed-rotations-hide-restored-key](bug-failed-rotations-hide-restored-key.md),
+  [failover-beside-live-host-stops-provider](bug-failover-beside-live-host-stops-provider.md), [failover-guard-has-gaps](bug-failover-guard-has-gaps.md), [failover-publishes-private-api](bug-failover-publishes-private-api.md),
+  [gap-lost-signing-key-stops-ledger](bug-gap-lost-signing-key-stops-ledger.md), [lost-key-rotation-kills-network](bug-lost-key-rotation-kills-network.md), [move-after-failover-never-resumes](bug-move-after-failover-never-resumes.md),
+  [prepared-key-not-kept](bug-prepared-key-not-kept.md), [retired-key-stops-validator](bug-retired-key-stops-validator.md), [root-rotation-bricks-validator](bug-root-rotation-bricks-validator.md),
+  [rotation-ignores-unstarted-ledger](bug-rotation-ignores-unstarted-ledger.md), [second-rotation-false-key-alarm](bug-second-rotation-false-key-alarm.md), [unregistered-key-not-kept](bug-unregistered-key-not-kept.md),
+  [wrong-key-not-reported](bug-wrong-key-not-reported.md)
+- **Moving, and addresses:**
+  [bad-api-address-bricks-validators](bug-bad-api-address-bricks-validators.md), [dead-first-resolver-cuts-off](bug-dead-first-resolver-cuts-off.md), [failed-move-cuts-relay-of-spared](bug-failed-move-cuts-relay-of-spared.md),
+  [large-validator-cannot-move](bug-large-validator-cannot-move.md), [move-collides-with-own-ports](bug-move-collides-with-own-ports.md), [moved-validators-strand-halted-consumer](bug-moved-validators-strand-halted-consumer.md),
+  [needed-validator-cannot-move](bug-needed-validator-cannot-move.md), [restore-leaves-api-at-dead-host](bug-restore-leaves-api-at-dead-host.md)
+- **Restarts, upgrades and rollbacks:**
+  [canary-restart-spreads-at-crash](bug-canary-restart-spreads-at-crash.md), [failed-restart-spreads-at-crash](bug-failed-restart-spreads-at-crash.md), [known-12-minority-keeps-old-rules](bug-known-12-minority-keeps-old-rules.md),
+  [later-release-snapshots-deleted](bug-later-release-snapshots-deleted.md), [overwritten-rollback-destroys-state](bug-overwritten-rollback-destroys-state.md), [planned-restart-skips-programs](bug-planned-restart-skips-programs.md),
+  [release-moves-spared-node](bug-release-moves-spared-node.md), [release-starts-on-old-folder](bug-release-starts-on-old-folder.md), [restart-now-drops-plan](bug-restart-now-drops-plan.md),
+  [restart-stops-at-dead-node](bug-restart-stops-at-dead-node.md), [retried-restart-idles-next-node](bug-retried-restart-idles-next-node.md), [retried-restart-kills-next-node](bug-retried-restart-kills-next-node.md),
+  [rollback-of-held-node-destroys-state](bug-rollback-of-held-node-destroys-state.md), [rollback-passes-held-consumer](bug-rollback-passes-held-consumer.md), [upgrade-vote-passes-spared-node](bug-upgrade-vote-passes-spared-node.md)
+- **Checkpoints and profiles:**
+  [altered-checkpoint-stops-provider](bug-altered-checkpoint-stops-provider.md), [checkpoint-renewed-at-founding-pace](bug-checkpoint-renewed-at-founding-pace.md),
+  [consent-dates-checkpoint-in-future](bug-consent-dates-checkpoint-in-future.md), [consent-never-renews-unsupervised-home](bug-consent-never-renews-unsupervised-home.md), [damaged-profile-unnoticed](bug-damaged-profile-unnoticed.md),
+  [false-history-undoes-join](bug-false-history-undoes-join.md), [follower-trust-never-grows](bug-follower-trust-never-grows.md), [known-05-old-validator-follows-fork](bug-known-05-old-validator-follows-fork.md),
+  [lone-validator-doubts-for-ever](bug-lone-validator-doubts-for-ever.md), [mended-profile-is-damaged-again](bug-mended-profile-is-damaged-again.md), [running-node-keeps-old-trust](bug-running-node-keeps-old-trust.md),
+  [save-undoes-join](bug-save-undoes-join.md), [standby-outlives-its-trust](bug-standby-outlives-its-trust.md), [standstill-strands-wiped-validator](bug-standstill-strands-wiped-validator.md), [trust-never-grows](bug-trust-never-grows.md),
+  [ts-follower-outlives-checkpoint](bug-ts-follower-outlives-checkpoint.md), [unseated-validator-outlives-trust](bug-unseated-validator-outlives-trust.md), [write-back-undoes-join](bug-write-back-undoes-join.md)
+- **Hangs, and missing warnings:**
+  [approve-hangs-on-frozen-supervisor](bug-approve-hangs-on-frozen-supervisor.md), [false-first-state-delays-start](bug-false-first-state-delays-start.md), [hold-hangs-on-wrapper](bug-hold-hangs-on-wrapper.md),
+  [no-alert-after-reboot](bug-no-alert-after-reboot.md), [no-downtime-warning](bug-no-downtime-warning.md), [restored-pruner-starts-no-ledger](bug-restored-pruner-starts-no-ledger.md),
+  [slow-first-state-hangs-supervisor](bug-slow-first-state-hangs-supervisor.md), [status-wait-matches-text](bug-status-wait-matches-text.md), [unread-provider-has-no-alert](bug-unread-provider-has-no-alert.md)
+
+### Bugs: the checks themselves
+
+- **The audit:**
+  [audit-accuses-excused-own-window](bug-audit-accuses-excused-own-window.md), [audit-accuses-lagging-entry](bug-audit-accuses-lagging-entry.md), [audit-accuses-reused-slot](bug-audit-accuses-reused-slot.md),
+  [audit-accuses-waiting-raise](bug-audit-accuses-waiting-raise.md), [audit-counts-lost-votes](bug-audit-counts-lost-votes.md), [audit-lax-on-own-downtime](bug-audit-lax-on-own-downtime.md),
+  [audit-misses-forgotten-excuse](bug-audit-misses-forgotten-excuse.md), [audit-misses-unrelayed-evidence](bug-audit-misses-unrelayed-evidence.md), [audit-passes-rolled-back-consumer](bug-audit-passes-rolled-back-consumer.md),
+  [audit-skips-later-validators](bug-audit-skips-later-validators.md)
+- **The witness, and scripts:**
+  [one-machine-stake-refused](bug-one-machine-stake-refused.md), [witness-accuses-join-and-leave](bug-witness-accuses-join-and-leave.md), [witness-cannot-fund-clients](bug-witness-cannot-fund-clients.md),
+  [witness-mixes-ledgers-after-retirement](bug-witness-mixes-ledgers-after-retirement.md), [witness-skips-consumers](bug-witness-skips-consumers.md), [witness-wants-leaver-running](bug-witness-wants-leaver-running.md)
+- **Tests that failed now and then:**
+  [flaky-fuzz-deadline](bug-flaky-fuzz-deadline.md), [flaky-halted-search](bug-flaky-halted-search.md), [flaky-lease-and-pool](bug-flaky-lease-and-pool.md), [flaky-missing-report](bug-flaky-missing-report.md),
+  [flaky-receipts](bug-flaky-receipts.md), [flaky-signing](bug-flaky-signing.md), [flaky-simulator-seeds](bug-flaky-simulator-seeds.md), [flaky-succession](bug-flaky-succession.md)
