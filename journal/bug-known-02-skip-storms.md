@@ -1,5 +1,7 @@
 # One hiccup slows every ledger of a busy host
 
+**Closed** by [bounded control traffic](bounded-control-traffic.md).
+
 **Open.** It was known from [skip storms](skip-storms.md), where 1,200 nodes on one machine took 12 to 20 s to get over a second's blackout.
 
 **How it shows.** In the simulator, three loaded ledgers share 0.3 of a core on each validator, and make about a block a second. All freeze for 2 s. Over the 15 s from then, twelve seeds gave 0.04 to 0.38 blocks a second.

@@ -1,5 +1,7 @@
 # A sudden load on one core breaks the bound on waits
 
+**Closed:** neither test shows it since [control traffic is bounded](bounded-control-traffic.md). The causes below were not traced further.
+
 **Open.** It was known from [the random exam](random-exam.md#what-is-left), where about one seed in a hundred breaks Waits. This is the trace of seed 105, and other seeds have other causes.
 
 **How it shows.** In `harbor-lab sim exam --random --seed 105`, 10 of one region's 319 transactions of the probe were late. One waited 3,024 ms, and may wait 2,378. An earlier build gave 2,931.
