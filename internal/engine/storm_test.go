@@ -121,6 +121,18 @@ func TestALateLeaderOnASoundLinkSetsOffNoSearchAndNoQuestion(t *testing.T) {
 	require.True(t, c.anyBut(leader).CaughtUp())
 }
 
+func TestASilentLeaderIsSoughtAfterASkipThoughItsMachineAcknowledges(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7)
+	c.reach(10)
+	mute, height := c.leadersUpTo(1), c.members[0].Head().Height+1
+	bridge := c.anyBut(mute...)
+	c.slow, c.loses = true, func(l letter, _ *wire.Message) bool {
+		return slices.Contains(mute, c.members[l.from]) && l.to != bridge.index
+	}
+	c.requireBlock(height, 1, nil)
+}
+
 func TestASkipThatItsCertificateHasOvertakenIsNotAnswered(t *testing.T) {
 	t.Parallel()
 	c, m := stuckInCrowd(t)

@@ -28,7 +28,7 @@ func (r *Rider) Seek(expected Expected, alarm *pace.Alarm) []outbox.Letter {
 	if wanted > s.probed {
 		s.probed, letters = wanted, []outbox.Letter{r.question(r.Peers.ToSeat(s.leader), wanted)}
 	}
-	if wanted == nothing || !r.isPathBroken(expected, slack/2, alarm) {
+	if wanted == nothing || !r.isPathBroken(expected, slack, alarm) {
 		return letters
 	}
 	if wanted > s.wanted {
@@ -75,14 +75,29 @@ func (r *Rider) overdue(expected Expected, slack time.Duration, alarm *pace.Alar
 	return nothing
 }
 
-// isPathBroken looks for evidence, once in each gap. After a cut has healed, the way to the leader may work while the
-// leader's TCP still waits to try again. That shows only in that others hear it.
-func (r *Rider) isPathBroken(expected Expected, gap time.Duration, alarm *pace.Alarm) bool {
+// isPathBroken looks for evidence in either direction. The kernel knows only of the way to the leader.
+func (r *Rider) isPathBroken(expected Expected, slack time.Duration, alarm *pace.Alarm) bool {
 	s := &r.search
-	s.isBroken = s.isBroken || s.direct == nothing && (expected.Overtaken || s.brought != nothing)
+	s.isBroken = s.isBroken || r.isDeaf(expected, slack, alarm)
 	if !s.isBroken && alarm.Reached(s.checkAt) {
-		s.isBroken, s.checkAt = r.Peers.IsPathBroken(s.leader), alarm.Now+max(gap, (alarm.Now-expected.Proposal)/4)
+		s.isBroken, s.checkAt = r.Peers.IsPathBroken(s.leader), alarm.Now+max(slack/2, (alarm.Now-expected.Proposal)/4)
 		alarm.Set(s.checkAt)
 	}
 	return s.isBroken
+}
+
+// isDeaf judges the way from the leader, which may fail while acknowledgements still pass, as when the leader's TCP waits
+// to try again after a cut. Nothing of the round may have come that way. Then it is enough that others hear the
+// leader, or that its silence follows other trouble: a skipped round, or a cut that was found lately.
+func (r *Rider) isDeaf(expected Expected, slack time.Duration, alarm *pace.Alarm) bool {
+	s := &r.search
+	switch {
+	case s.direct != nothing:
+		return false
+	case expected.Overtaken || s.brought != nothing:
+		return true
+	default:
+		followsTrouble := s.position.Round > 0 || r.SeesCut(alarm.Now) || !r.Peers.IsPresent(s.leader)
+		return followsTrouble && r.overdue(expected, 2*slack, alarm) != nothing
+	}
 }
