@@ -1,5 +1,7 @@
 # Full machines lose their pace instead of shedding load
 
+**Closed** by [congestion control](congestion-control.md), which also says what is left among 150 validators. The rest of this entry is as it was written.
+
 **Open.** It was known from [overfull machines](overfull-machine.md#the-same-collapse-on-separate-machines), where 150 validators saved about a third of their load, at 0.07 to 0.2 blocks a second.
 
 **How it shows.** In the simulator, 15 validators pay the costs of 150, on 0.12 of a core each. They carry 500 tx/s at a block a second. Offered 10,000, they should refuse the excess and keep that pace.

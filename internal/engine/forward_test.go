@@ -117,9 +117,7 @@ func TestABacklogIsSentOnceAHeightHoweverManyRoundsThatTakes(t *testing.T) {
 		require.Nil(t, admission.Err)
 	}
 	c.until(func() bool { return entry.Status().Round == 2 })
-	require.Positive(t, counts[first.index])
-	require.Less(t, counts[first.index], len(txs), "a node sends only its share")
-	require.Len(t, counts, 1)
+	require.Equal(t, map[int]int{first.index: len(txs)}, counts)
 
 	c.loses = nil
 	saved := 0
@@ -127,6 +125,21 @@ func TestABacklogIsSentOnceAHeightHoweverManyRoundsThatTakes(t *testing.T) {
 		saved += c.txsIn(height)
 	}
 	require.Equal(t, len(txs), saved)
+}
+
+func TestAQueueLeavesOnlyOnCreditOrByItsShareOfUnusedRoom(t *testing.T) {
+	c, entry, next := duringVotes(t)
+	counts, txs := entry.countForwards(), c.payments(8000)
+	c.alsoLose(func(_ letter, m *wire.Message) bool { return m.Credit != nil })
+	entry.take(txs...)
+	c.reach(4)
+	require.Empty(t, counts)
+	saved := c.txsIn(5)
+	require.Positive(t, saved)
+	require.Less(t, counts[next.index], len(txs)/2)
+
+	c.loses = nil
+	require.Equal(t, len(txs), saved+c.txsIn(6))
 }
 
 func TestWhatAnOverdueBlockMayLackGoesToTheNextLeaderBeforeItIsFinal(t *testing.T) {

@@ -178,9 +178,10 @@ func TestAShardThatItsLeaderDidNotNameIsNotPassedOn(t *testing.T) {
 	require.NoError(t, helper.hear(c.anyBut(leader, helper).index, own), "only the leader may ask")
 	require.Len(t, c.letters, letters)
 
+	isProbe := func(l letter) bool { return c.open(l).Probe != nil }
 	for range 2 {
 		require.NoError(t, helper.hear(leader.index, own))
-		require.Len(t, c.letters, letters+len(c.members)-2)
+		require.Len(t, slices.DeleteFunc(slices.Clone(c.letters[letters:]), isProbe), len(c.members)-2)
 	}
 	c.requireBlock(4, 0, txs)
 }

@@ -17,5 +17,6 @@ func (m Machine) Grant(used float64) float64 {
 	if used > 0 {
 		share = max(share, used/(used+m.Others))
 	}
-	return m.Cores * share
+	// A limit below one core already shows as slower work.
+	return max(m.Cores, 1) * share
 }

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -9,10 +10,12 @@ import (
 	"pgregory.net/rapid"
 
 	"harbor/chain"
+	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
 )
 
 const mega = 1_000_000
@@ -25,13 +28,12 @@ type rig struct {
 	network network
 }
 
-// A network has messages waiting for its first so many peers.
-type network struct {
-	peerset.Network
-	stalled int
-}
+// A network has its peers ever farther away.
+type network struct{ peerset.Network }
 
-func (n *network) Queued(id peer.ID) int { return max(n.stalled-int(id[0]), 0) }
+func (*network) RoundTrip(id peer.ID) time.Duration {
+	return time.Duration(id[0]) * 20 * time.Millisecond
+}
 
 func newRig(t require.TestingT) *rig {
 	var members []chain.Validator
@@ -87,14 +89,14 @@ func TestAMinorityCanMoveABlockOnlyAmongHonestOffers(t *testing.T) {
 func TestABlockTakesFourFifthsOfWhatExactlyAQuorumOffers(t *testing.T) {
 	r := newRig(t)
 	r.work(5, mega, 100*mega)
-	require.Equal(t, usualOffer*4/5, r.BlockBytes(0, r.now), "nobody has offered anything")
+	require.Equal(t, r.OwnBytes(), r.BlockBytes(0, r.now), "nobody has offered anything")
 	r.hear(1*mega, 2*mega, 3*mega, 5*mega, 6*mega, 7*mega, 8*mega, 9*mega, 10*mega)
 	require.Equal(t, 4*mega, r.BlockBytes(0, r.now))
 	require.Equal(t, 2*mega, r.BlockBytes(1, r.now))
 	require.Equal(t, 1*mega, r.BlockBytes(100, r.now))
 	r.now += time.Minute
 	r.work(1, mega, 100*mega)
-	require.Equal(t, usualOffer*4/5, r.BlockBytes(0, r.now), "old offers are forgotten")
+	require.Equal(t, r.OwnBytes(), r.BlockBytes(0, r.now), "old offers are forgotten")
 }
 
 func TestWhateverIsOfferedABlockFitsTheLargestTransactionAndTheProtocolsLimit(t *testing.T) {
@@ -113,50 +115,86 @@ func TestSlowMachinesGetSmallBlocks(t *testing.T) {
 	r := newRig(t)
 	r.work(5, 200_000, 300_000)
 	r.hear(slices.Repeat([]Rate{r.Offered()}, 9)...)
-	require.InEpsilon(t, 240_000, r.BlockBytes(0, r.now), 0.01)
+	require.InEpsilon(t, 240_000*jobsShare, r.BlockBytes(0, r.now), 0.1)
 }
 
-func TestLatePartsHalveAnOfferWhichThenGrowsBack(t *testing.T) {
-	r := newRig(t)
-	r.work(5, 4*mega, 10*mega)
-	r.network.stalled = 6
-	r.Choke()
-	require.EqualValues(t, 2*mega, r.Offered())
-	require.Less(t, r.OnFinal(Outcome{Bytes: mega, Spare: 10 * mega}).Bytes, mega, "the spare room is an illusion")
-	r.work(8, mega, 10*mega)
-	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
-	for range 20 {
-		r.Choke()
+func TestAnIdleSpellLeavesTheProvenSpeed(t *testing.T) {
+	for _, speed := range []float64{mega / 2, 10 * mega} {
+		r := newRig(t)
+		r.work(5, int(speed), speed)
+		busy := r.Offered()
+		r.work(100, 0, 100_000)
+		require.Equal(t, busy, r.Offered())
 	}
-	require.EqualValues(t, thinOffer, r.Offered())
 }
 
-func TestLatePartsLeaveNoMarkUnlessTheNodesOwnUplinkIsFull(t *testing.T) {
+// trial sends every peer a shard of 10,000 bytes. Each answers its probe after its round trip and a delay.
+func (r *rig) trial(delay func(p *peerset.Peer) time.Duration) {
+	r.now += time.Hour
+	r.Count(mega)
+	shard := &wire.Message{Shard: &wire.Shard{Data: make([]byte, 10_000)}}
+	probes, sentAt := r.Time([]outbox.Letter{outbox.Block.Letter(r.Peers.Everyone(), shard)})[1:], r.now
+	comesAt := func(l outbox.Letter) time.Duration {
+		return sentAt + r.network.RoundTrip(l.To[0]) + delay(r.Peers.ByID(l.To[0]))
+	}
+	slices.SortFunc(probes, func(a, b outbox.Letter) int { return cmp.Compare(comesAt(a), comesAt(b)) })
+	for _, l := range probes {
+		r.now = comesAt(l)
+		r.OnProbed(r.Peers.ByID(l.To[0]), l.Message.Probe.Number)
+	}
+	r.restart()
+}
+
+func allAfter(delay time.Duration) func(*peerset.Peer) time.Duration {
+	return func(*peerset.Peer) time.Duration { return delay }
+}
+
+func TestAMinorityCanNeitherFeignNorHideASlowUplink(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := newRig(t)
+		r.work(5, mega, 100*mega)
+		lies := rapid.MapOfN(rapid.IntRange(1, 9), rapid.Int64Range(0, int64(time.Second)), 3, 3).Draw(t, "lies")
+		r.trial(func(p *peerset.Peer) time.Duration {
+			if delay, isFaulty := lies[p.Seat]; isFaulty {
+				return time.Duration(delay)
+			}
+			return 90 * time.Millisecond
+		})
+		require.InEpsilon(t, mega*linkShare, r.Offered(), 0.01)
+	})
+}
+
+func TestOnlyTwoSlowTrialsInARowLowerAProvenRate(t *testing.T) {
 	r := newRig(t)
-	r.work(5, 4*mega, 10*mega)
-	r.network.stalled = 5
-	r.Choke()
-	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
-	require.Greater(t, r.OnFinal(Outcome{Bytes: mega, Spare: 10 * mega}).Bytes, 10*mega)
+	r.work(5, mega, 100*mega)
+	r.trial(allAfter(10 * time.Millisecond))
+	require.InEpsilon(t, 100*mega*jobsShare, r.Offered(), 0.01, "so short a delay sets no limit")
+	r.trial(allAfter(900 * time.Millisecond))
+	require.InEpsilon(t, 9*mega*linkShare, r.Offered(), 0.01)
+	r.trial(allAfter(900 * time.Millisecond))
+	require.InEpsilon(t, mega/10*linkShare, r.Offered(), 0.01)
+	r.trial(allAfter(45 * time.Millisecond))
+	require.InEpsilon(t, 2*mega*linkShare, r.OfferAfterBlock(), 0.01)
 }
 
 func TestOneOddBlockLowersAnOfferOnceAndNeverRaisesIt(t *testing.T) {
 	r := newRig(t)
 	r.work(5, mega, 10*mega)
-	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
+	usual := r.Offered()
+	require.InEpsilon(t, 10*mega*jobsShare, usual, 0.01)
 	r.work(2, 20*mega, 1000*mega)
-	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
+	require.InEpsilon(t, usual, r.Offered(), 0.01)
 	r.work(1, mega, mega)
-	require.InEpsilon(t, mega, r.Offered(), 0.01)
+	require.InEpsilon(t, usual/10, r.Offered(), 0.07)
 	r.work(1, mega, 10*mega)
-	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
+	require.InEpsilon(t, usual, r.Offered(), 0.01)
 }
 
 func TestTheFirstLargeBlockOutweighsTheEmptyOnesBeforeIt(t *testing.T) {
 	r := newRig(t)
 	r.work(5, 0, mega)
-	r.work(1, usualOffer, 10*mega)
-	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
+	r.work(1, fullWeight, 10*mega)
+	require.InEpsilon(t, 10*mega*jobsShare, r.Offered(), 0.01)
 }
 
 func TestABurstEarnsALargerOfferWhileItStreams(t *testing.T) {
@@ -164,8 +202,8 @@ func TestABurstEarnsALargerOfferWhileItStreams(t *testing.T) {
 	r.machine = Machine{Cores: 4, Ledgers: 13, Others: 0.6}
 	r.work(5, 300_000, 7*mega)
 	first, due := r.Offered(), r.now+500*time.Millisecond
-	require.InEpsilon(t, 7*mega*4/13, first, 0.01)
-	r.Count(150_000)
+	require.InEpsilon(t, 7*mega*4/13*jobsShare, first, 0.01)
+	r.Count(100_000)
 	require.Zero(t, r.Raise(due, r.now), "a calm block costs no message")
 	r.Count(700_000)
 	require.Greater(t, r.Raise(due, r.now), 3*first)
@@ -197,18 +235,22 @@ func TestAnEntryNodeHoldsLittleMoreThanFullBlocksTakeFromIt(t *testing.T) {
 	for range 7 {
 		r.Pace.Observe(200 * time.Millisecond)
 	}
-	require.Equal(t, 215_000, r.OnFinal(Outcome{Bytes: mega}).Bytes, "a node that had nothing gets an equal share")
-	require.Equal(t, 645_000, r.OnFinal(Outcome{Bytes: mega, Saved: 300_000}).Bytes)
-	require.Greater(t, r.OnFinal(Outcome{Bytes: mega}).Bytes, 300_000, "one leader that leaves it out has shut the door")
-	require.Greater(t, r.OnFinal(Outcome{}).Bytes, mega, "a leader that takes nothing has shut the door")
+	require.Equal(t, 215_000, r.OnFinal(Outcome{Bytes: mega}).Held, "a node that had nothing gets an equal share")
+	require.Equal(t, 645_000, r.OnFinal(Outcome{Bytes: mega, Saved: 300_000}).Held)
+	require.Greater(t, r.OnFinal(Outcome{Bytes: mega}).Held, 300_000, "one leader that leaves it out has shut the door")
+	require.Greater(t, r.OnFinal(Outcome{}).Held, 645_000, "a leader that takes nothing has shut the door")
 }
 
-func TestABacklogIsSentByANodesShareAndByWhatBlocksTake(t *testing.T) {
-	r := newRig(t)
-	r.work(5, mega, 10*mega)
-	first := r.OnFinal(Outcome{Bytes: mega, Spare: 7 * mega})
-	require.Greater(t, first.Bytes, 7*mega)
-	require.Equal(t, 574_000, first.Backlog, "ten such nodes send under three blocks' room")
-	require.Equal(t, 287_000, r.OnFinal(Outcome{Bytes: mega, Spare: 3 * mega}).Backlog, "the leader had half the room")
-	require.Equal(t, 1_148_000, r.OnFinal(Outcome{Bytes: mega, Saved: 400_000, Spare: 7 * mega}).Backlog)
+func TestAllThatIsSentUnaskedFitsInOneBlock(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		saved, bytes, unasked := rapid.SliceOfN(rapid.IntRange(0, mega), 10, 10).Draw(t, "saved"), 0, 0
+		for _, each := range saved {
+			bytes += each
+		}
+		spare := rapid.IntRange(0, 10*mega).Draw(t, "spare")
+		for _, each := range saved {
+			unasked += newRig(t).OnFinal(Outcome{Bytes: bytes, Saved: each, Spare: spare}).Unasked
+		}
+		require.LessOrEqual(t, unasked, bytes+spare)
+	})
 }

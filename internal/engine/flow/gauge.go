@@ -88,24 +88,30 @@ func (s *stopwatch) read(now time.Duration) time.Duration {
 type speed struct {
 	newest  [5]sample
 	current float64
+	// proven is the speed as of the last block that kept the node busy.
+	proven float64
 }
 
-// A sample weighs as much as its block, up to usualOffer: a small block shows little but the waits between jobs.
+// A sample weighs as much as its block, up to fullWeight: a small block shows little but the waits between jobs.
 type sample struct {
 	speed  float64
 	weight int
 }
 
+const fullWeight = 1 << 20
+
 // shortestBusy bounds a speed where the clock is too coarse to see the work.
 const shortestBusy = time.Millisecond
 
 func (s *speed) take(bytes int, busy, period time.Duration) {
-	copy(s.newest[1:], s.newest[:])
-	s.newest[0] = sample{float64(bytes) / max(busy, shortestBusy).Seconds(), min(bytes, usualOffer)}
-	if busy < period/4 {
-		// A node that was mostly idle has not shown that it is slow.
-		s.newest[0].speed = max(s.newest[0].speed, usualOffer)
+	// So much of the time may have been waits that a larger block would not repeat. Within that, what was proven stands.
+	slack := period / 32
+	if isNearlyEmpty := bytes < 2*fixedBytes; isNearlyEmpty {
+		slack = period / 4
 	}
+	speedIn := func(span time.Duration) float64 { return float64(bytes) / max(span, shortestBusy).Seconds() }
+	copy(s.newest[1:], s.newest[:])
+	s.newest[0] = sample{max(speedIn(busy), min(s.proven, speedIn(busy-slack))), min(bytes, fullWeight)}
 	sorted, above := s.newest, 0
 	slices.SortFunc(sorted[:], func(a, b sample) int { return cmp.Compare(a.speed, b.speed) })
 	for _, each := range sorted {
@@ -113,8 +119,8 @@ func (s *speed) take(bytes int, busy, period time.Duration) {
 	}
 	for below, i := 0, 0; below < above; i++ {
 		below, above = below+sorted[i].weight, above-sorted[i].weight
-		s.current = min(s.newest[0].speed, sorted[i].speed)
+		if s.current = min(s.newest[0].speed, sorted[i].speed); busy >= slack {
+			s.proven = sorted[i].speed
+		}
 	}
 }
-
-func (s *speed) bytesPerSecond() float64 { return max(s.current, floorRate) }

@@ -1,8 +1,8 @@
 // Package flow decides how much a block takes. There is one rule: a block holds what a quorum has said
 // that it can finish on time.
 //
-// Each validator times its own work on blocks, and offers the rate that its share of the machine would
-// sustain. The offer goes to the next leader with the commit, as a window does in TCP, and again if it
+// Each validator times its own work on blocks, and offers the rate that its share of the machine and its
+// uplink would sustain. The offer goes to the next leader with the commit, as a window does in TCP, and again if it
 // grows while that leader streams. Nothing here reads the host, so a container's limit, another tenant
 // and a slow core all show in the same way: as work that takes longer.
 package flow
@@ -21,15 +21,13 @@ import (
 type Rate = uint32
 
 const (
-	// usualOffer, for about 7,300 payments a second, stands for an offer that has not come. No share of the
-	// cores counts as less, so that the block after a skipped round can take all that has waited.
-	usualOffer = 1280 << 10
-	// thinOffer is what any link is taken to carry.
-	thinOffer = usualOffer / 2
-	// Whatever is offered, a block may hold floorRate for each second, and floorBytes.
-	floorRate  = 128 << 10
-	floorBytes = 64 << 10
-	mostOffer  = 1 << 30
+	// firstSpeed, for about 9,000 payments a second, stands until a block has kept the node busy.
+	firstSpeed = 1280 << 10
+	// leastBlockBytes lets the largest transaction through whatever is offered, beside one of a backlog.
+	leastBlockBytes = 2 * chain.MaxTxBytes
+	// jobsShare is how much of its cores a node offers. The rest is for its messages, which the Gauge does not see.
+	jobsShare = 0.66
+	mostOffer = 1 << 30
 	// offerLasts is in periods. A leader hears from every validator within one.
 	offerLasts = 4
 )
@@ -43,16 +41,17 @@ type Window struct {
 	Cores func(used float64) float64
 
 	granted float64
-	// links is what the network is thought to carry, and chokedFor how many blocks it still counts as full.
-	links     float64
-	chokedFor int
-	// offered is this node's newest offer, and offeredBytes the block that it first offered to take at this height.
-	offered      Rate
-	offeredBytes int
+	uplink  uplink
+	share   share
+	// offered is this node's newest offer.
+	offered Rate
 	// mostOffered is the largest offer that a leader may still go by.
 	mostOffered Rate
-	// lastBytes is the size of the newest block, and saved what blocks have lately held of this node's.
-	lastBytes, saved int
+	// lastBytes is the size of the newest block.
+	lastBytes int
+	// timedBytes and timedUsual are the size and pace of blocks at the last trial of the uplink.
+	timedBytes int
+	timedUsual time.Duration
 	// concluded means that the offer for the next height has been made.
 	concluded bool
 	// agreed is what a quorum offers, unless that is stale.
@@ -62,30 +61,28 @@ type Window struct {
 
 // Start readies a window whose exported fields are set.
 func (w *Window) Start() {
-	w.links = mostOffer
-	w.perCore.current, w.peak.current, w.offered, w.granted, w.stale = usualOffer, usualOffer, usualOffer, 1, true
+	w.uplink = uplink{peers: w.Peers, uptime: w.Uptime, limit: mostOffer}
+	w.perCore = speed{current: firstSpeed, proven: firstSpeed}
+	w.peak, w.offered, w.mostOffered, w.granted, w.stale = w.perCore, firstSpeed, firstSpeed, 1, true
+}
+
+// OnFinal takes a final block, and returns what the node may take from its clients and send until the next.
+func (w *Window) OnFinal(last Outcome) Allowance {
+	w.OfferAfterBlock()
+	w.restart()
+	w.concluded, w.lastBytes, w.mostOffered = false, last.Bytes, max(w.offered, w.mostOffered/8*7)
+	return w.allow(last)
 }
 
 // OfferAfterBlock returns the offer for the next height, once this one's block has been worked through.
 func (w *Window) OfferAfterBlock() Rate {
 	if !w.concluded {
-		w.concluded, w.links = true, min(w.links*5/4, mostOffer)
+		w.concluded = true
+		w.uplink.conclude(w.Uptime())
 		w.sample(w.Pace.Period())
 		w.offer(w.bytes, w.Pace.Period())
 	}
 	return w.offered
-}
-
-// Choke takes a block whose parts were still on their way well after its proposal. A faulty leader or a cut can
-// cause that, so it counts only if this node's own messages are queueing too. Then the offer falls to half of what
-// blocks have been, and grows back by a quarter with each.
-func (w *Window) Choke() {
-	if !w.Peers.IsUplinkFull() {
-		return
-	}
-	w.chokedFor = 2
-	w.links = max(min(w.links, float64(max(w.bytes, w.lastBytes))/w.Pace.Period().Seconds())/2, thinOffer)
-	w.offered, w.stale = min(w.offered, Rate(w.links)), true
 }
 
 // Offered returns the newest offer.
@@ -93,9 +90,9 @@ func (w *Window) Offered() Rate { return w.offered }
 
 // offer returns what this node can take, given that so many bytes have just come in a span of time.
 func (w *Window) offer(bytes int, span time.Duration) Rate {
-	perCore := w.perCore.bytesPerSecond()
+	perCore := w.perCore.current
 	w.granted = w.Cores(float64(bytes) / span.Seconds() / perCore)
-	w.offered, w.stale = Rate(min(max(perCore*w.granted, usualOffer), w.peak.bytesPerSecond(), w.links)), true
+	w.offered, w.stale = Rate(min(perCore*w.granted*jobsShare, w.peak.current, float64(linkOffer(w.uplink.limit)))), true
 	w.mostOffered = max(w.mostOffered, w.offered)
 	return w.offered
 }
@@ -121,28 +118,30 @@ func (w *Window) Hear(p *peerset.Peer, offer Rate, now time.Duration) {
 }
 
 // BlockBytes is how much a block of this leader may hold, after so many at its height that were too slow.
+// A validator that has made no offer counts as being like this one.
+//
 // It is four fifths of what a quorum has offered: to wait for more would give a minority a veto, and
 // fewer could not finish the block. The first two failures halve it, in case the cause is in the links.
 func (w *Window) BlockBytes(failed int, now time.Duration) int {
 	if w.stale {
 		w.agreed, w.stale = w.quorumOffer(now), false
 	}
-	return w.bytesAt(w.agreed) >> min(failed, 2)
+	return max(w.bytesAt(w.agreed)>>min(failed, 2), leastBlockBytes)
 }
 
 // CheckedBytes is how much of another's block this node checks before a quorum has vouched for it: twice what
 // its own recent offers allow. Those whose offers made an honest leader's window check all of that block. The
 // bound doubles after each block at its height that failed, since a minority can offer much and then not vote.
 func (w *Window) CheckedBytes(failed int) int {
-	return 2 * w.bytesAt(max(w.mostOffered, usualOffer)) << min(failed, 8)
+	return 2 * w.bytesAt(max(w.mostOffered, firstSpeed)) << min(failed, 8)
 }
 
 // OwnBytes is how much a block might hold if every validator were like this one.
 func (w *Window) OwnBytes() int { return w.bytesAt(w.offered) }
 
 func (w *Window) bytesAt(offer Rate) int {
-	bytes := float64(max(offer/5*4, floorRate)) * w.Pace.Period().Seconds()
-	return min(max(int(bytes), floorBytes), chain.MaxBlockTxBytes)
+	bytes := float64(offer/5*4) * w.Pace.Period().Seconds()
+	return min(max(int(bytes), leastBlockBytes), chain.MaxBlockTxBytes)
 }
 
 func (w *Window) quorumOffer(now time.Duration) Rate {
@@ -153,9 +152,7 @@ func (w *Window) quorumOffer(now time.Duration) Rate {
 	set := w.Peers.Members()
 	shares := make([]share, set.Len())
 	for seat, member := range set.Members() {
-		if shares[seat] = (share{usualOffer, member.Power}); seat == w.Peers.Self() {
-			shares[seat].offer = w.offered
-		}
+		shares[seat] = share{w.offered, member.Power}
 		for _, p := range w.Peers.Offerers(seat) {
 			if p.Offer > 0 && now-p.OfferedAt <= offerLasts*w.Pace.Period() {
 				shares[seat].offer = p.Offer
@@ -175,7 +172,7 @@ func (w *Window) quorumOffer(now time.Duration) Rate {
 
 // Work is how long a block will keep this node busy, if it has at least so many bytes.
 func (w *Window) Work(bytes int) time.Duration {
-	return time.Duration(float64(max(bytes, w.lastBytes)) / w.perCore.bytesPerSecond() * float64(time.Second))
+	return time.Duration(float64(max(bytes, w.lastBytes)) / w.perCore.current * float64(time.Second))
 }
 
 // HasSecondCore reports whether the ledger may do other work beside running a block.

@@ -55,7 +55,7 @@ func (f *Follower) OnPart(h *height.Height, p *peerset.Peer, word *wire.BlockPar
 	}
 	block, leader := h.Round.Block, h.Leader()
 	onward, err := block.OnPart(word, shard, p, f.Uptime())
-	if f.Out.Post(onward...); block.Stream().HeardAt != 0 {
+	if f.Out.Post(f.Window.Time(onward)...); block.Stream().HeardAt != 0 {
 		f.Peers.Vouch(leader)
 	}
 	if p.Seat == leader {
@@ -78,7 +78,7 @@ func (f *Follower) Advance(h *height.Height, alarm *pace.Alarm) {
 	}
 	block := h.Round.Block
 	if !h.Saving && !h.HasProposedBlock() {
-		block.Follow(f.Window.CheckedBytes(h.Failed), h.IsProposalCertified(), alarm)
+		block.Follow(f.Window.CheckedBytes(h.Failed), h.IsProposalCertified())
 	}
 	if !h.Leads() && block.State() == roundblock.Streaming && f.Seat.TakesPart(h) {
 		f.raiseOffer(h, alarm.Now)
@@ -92,6 +92,15 @@ func (f *Follower) raiseOffer(h *height.Height, now time.Duration) {
 		if f.Rider.Via() != nil {
 			f.Router.Attend(h, h.Leader())
 		}
+	}
+}
+
+// OnProbe answers a member that is timing its uplink, or takes its answer.
+func (f *Follower) OnProbe(p *peerset.Peer, m *wire.Probe) {
+	if m.IsAnswer {
+		f.Window.OnProbed(p, m.Number)
+	} else if p.Seat >= 0 {
+		f.Out.Send(outbox.Control, peerset.To(p), &wire.Message{Probe: &wire.Probe{Number: m.Number, IsAnswer: true}})
 	}
 }
 

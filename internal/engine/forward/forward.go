@@ -1,9 +1,13 @@
 // Package forward sends what a node's clients have brought to the leaders that can use it. There is no
 // gossip: a transaction goes to the first leader whose block it can still reach, and to a later one only
 // if that block turns out to lack it.
+//
+// An entry node sends its usual traffic unasked. For more it needs the leader's credit (purse.go), and a leader
+// grants about one block in all (credit.go). So however much clients bring, links carry little that no block takes.
 package forward
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -51,8 +55,14 @@ type Forwarder struct {
 	delivered map[delivered]bool
 	notBefore time.Duration
 	allowance flow.Allowance
-	// backlogSent counts for all of a height, since a backlog can wait out a bad one.
-	backlogSent int
+	// backlogRests means that some of a backlog was sent in vain at this height. It can wait for the next.
+	backlogRests bool
+	// denials counts the full blocks in a row for which the node has asked in vain. It next asks for the block at asksFrom.
+	denials  int
+	asksFrom uint64
+	// arrivals is the bytes a second that clients have lately brought, as of arrivalsAt.
+	arrivals   float64
+	arrivalsAt time.Duration
 	// via is the validator through which a node outside the set goes at this height.
 	via *peerset.Peer
 }
@@ -63,9 +73,16 @@ type batch struct {
 	to      []chain.PublicKey
 	entries []*mempool.Entry
 	// carrier has had them too, unless it is nil.
-	carrier *peerset.Peer
-	// fresh is the bytes of those that are no backlog.
-	fresh int
+	carrier        *peerset.Peer
+	fresh, backlog purse
+	// isAimed is false while its leaders have only been asked for credit.
+	isAimed bool
+}
+
+// Own is what a node has for a block that it leads itself.
+type Own struct {
+	Entries []*mempool.Entry
+	Demands []wire.Credit
 }
 
 type delivered struct {
@@ -81,27 +98,39 @@ const (
 	shortestPause = 6 * time.Millisecond
 	longestPause  = 250 * time.Millisecond
 	pausePerByte  = 10 * time.Nanosecond
-	// A message counts only once it is whole, so it should fit the first window of a connection.
-	messageBytes = 12 << 10
+	// A message counts only once it is whole. Those that have little time are small anyway, since the pauses shrink.
+	messageBytes = 64 << 10
 )
 
 // New returns a forwarder that has sent nothing.
 func New(config Config) *Forwarder {
-	return &Forwarder{Config: config, allowance: flow.Allowance{Bytes: chain.MaxBlockTxBytes}, delivered: map[delivered]bool{}}
+	return &Forwarder{Config: config, allowance: flow.Allowance{Held: chain.MaxBlockTxBytes, Unasked: chain.MaxTxBytes}, delivered: map[delivered]bool{}}
 }
 
 // OnFinal takes a final block, and how much may go to one leader from now on.
 func (f *Forwarder) OnFinal(height uint64, allowance flow.Allowance) {
+	f.backOff(height, allowance)
 	f.takeBack(func(b *batch) bool { return b.height <= height })
 	clear(f.delivered)
-	f.via, f.allowance, f.backlogSent = nil, allowance, 0
+	f.via, f.allowance, f.backlogRests = nil, allowance, false
+}
+
+// OnCredit takes a grant from the validator in a seat.
+func (f *Forwarder) OnCredit(seat int, credit wire.Credit) {
+	for _, b := range slices.Backward(f.sent) {
+		if at := slices.Index(b.to, f.keyOf(seat)); at >= 0 && b.height == credit.Height {
+			b.purseFor(credit.Backlog).onCredit(at, int(credit.Bytes))
+			f.notBefore = 0
+			return
+		}
+	}
 }
 
 // HasSent reports whether fresh transactions that had come by some uptime have gone to the leaders of a height.
 func (f *Forwarder) HasSent(height uint64, by time.Duration) bool {
 	wasInTime := func(entry *mempool.Entry) bool { return entry.Arrived <= by }
 	return slices.ContainsFunc(f.sent, func(b *batch) bool {
-		return b.height == height && b.fresh > 0 && slices.ContainsFunc(b.entries, wasInTime)
+		return b.height == height && b.fresh.sent > 0 && slices.ContainsFunc(b.entries, wasInTime)
 	})
 }
 
@@ -122,7 +151,7 @@ func (f *Forwarder) takeBack(lost func(*batch) bool) {
 	var entries []*mempool.Entry
 	f.sent = slices.DeleteFunc(f.sent, func(b *batch) bool {
 		if lost(b) {
-			entries = append(entries, b.entries...)
+			entries, f.backlogRests = append(entries, b.entries...), f.backlogRests || b.backlog.sent > 0
 		}
 		return lost(b)
 	})
@@ -135,8 +164,8 @@ func (f *Forwarder) HasWork() bool { return f.Pool.Len()+f.Deliveries.Len() > 0 
 
 // Advance returns what is due to be sent, given the coming blocks in order, and what is meant for this
 // node as a leader.
-func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []outbox.Letter, own []*mempool.Entry) {
-	f.unsent.Fill(f.Pool)
+func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []outbox.Letter, own Own) {
+	f.fill(alarm.Now)
 	for _, turn := range turns {
 		misses := func(b *batch) bool {
 			return b.height == turn.Height && !f.covers(b, turn) || b.height < turn.Height && turn.Delayed
@@ -157,18 +186,37 @@ func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []outbox.L
 		}
 	}
 	if f.unsent.Bytes() == 0 || !alarm.Reached(f.notBefore) {
-		return letters, nil
+		return letters, own
 	}
 	aim, copies, left := f.aim(turns, alarm.Now)
 	leaders := slices.Compact(slices.Concat(copies, aim.Leaders))
 	carrier := f.carrierTo(leaders)
-	entries := f.take(aim.Height, f.keysOf(aim.Leaders), carrier)
+	b := f.batchFor(aim.Height, f.keysOf(aim.Leaders), carrier)
+	if !b.isAimed {
+		b.isAimed = true
+		b.fresh.unasked, b.backlog.unasked = f.unasked(aim.Leaders, left)
+	} else if b.fresh.credit == 0 && left < f.Pace.Period()/3 {
+		// If blocks have room and yet no credit comes, others have taken it and send nothing.
+		b.fresh.unasked = max(b.fresh.unasked, f.allowance.Denied)
+	}
+	entries := f.take(b)
+	// Credit holds only for those who gave it.
+	if b.fresh.sent > b.fresh.unasked || b.backlog.sent > b.backlog.unasked {
+		leaders = aim.Leaders
+	}
 	for _, seat := range leaders {
 		if seat == f.Peers.Self() {
-			own = entries
+			own.Entries = entries
 		} else {
 			letters = f.pack(letters, f.Peers.ToSeat(seat), entries, false)
 		}
+	}
+	letters = f.ask(letters, &own, b, aim.Leaders, left)
+	// Where blocks are short, the next turn's credit would come too late if it were asked for only when this one is over.
+	if next := slices.IndexFunc(turns, func(t Turn) bool { return t.Height > aim.Height }); next >= 0 && f.unsent.Bytes() > 0 && f.Pace.Period() < 2*pace.LongestTrip {
+		later := turns[next]
+		b := f.batchFor(later.Height, f.keysOf(later.Leaders), f.carrierTo(later.Leaders))
+		letters = f.ask(letters, &own, b, later.Leaders, 0)
 	}
 	// A carrier answers for what it passes on, so it takes these as it would a client's.
 	if carrier != nil {
@@ -176,6 +224,29 @@ func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []outbox.L
 	}
 	f.pause(left, alarm)
 	return letters, own
+}
+
+// ask adds the demands that are due to a batch's leaders.
+func (f *Forwarder) ask(letters []outbox.Letter, own *Own, b *batch, leaders []int, left time.Duration) []outbox.Letter {
+	for _, demand := range f.demands(b, left) {
+		for _, seat := range leaders {
+			if seat == f.Peers.Self() {
+				own.Demands = append(own.Demands, demand)
+			} else {
+				letters = append(letters, outbox.Forward.Letter(f.Peers.ToSeat(seat), &wire.Message{Demand: &demand}))
+			}
+		}
+	}
+	return letters
+}
+
+// fill queues what has entered the pool.
+func (f *Forwarder) fill(now time.Duration) {
+	before, span := f.unsent.Fresh.Bytes(), f.Pace.Period().Seconds()/4
+	if f.unsent.Fill(f.Pool); f.unsent.Bytes() > 0 {
+		f.arrivals = f.arrivals*math.Exp((f.arrivalsAt-now).Seconds()/span) + float64(f.unsent.Fresh.Bytes()-before)/span
+		f.arrivalsAt = now
+	}
 }
 
 // carrierTo returns a carrier if one of the seats may need it, and otherwise nil.
@@ -220,25 +291,20 @@ func (f *Forwarder) aim(turns []Turn, now time.Duration) (aim Turn, copies []int
 	return aim, nil, left - margin
 }
 
-// take moves entries to the record of a height, the fresh first.
-func (f *Forwarder) take(height uint64, to []chain.PublicKey, carrier *peerset.Peer) []*mempool.Entry {
+func (f *Forwarder) batchFor(height uint64, to []chain.PublicKey, carrier *peerset.Peer) *batch {
 	at := slices.IndexFunc(f.sent, func(b *batch) bool { return b.height == height && slices.Equal(b.to, to) && b.carrier == carrier })
 	if at < 0 {
 		at, f.sent = len(f.sent), append(f.sent, &batch{height: height, to: to, carrier: carrier})
 	}
-	b := f.sent[at]
-	take := func(line *mempool.Line, sent *int, most int) []*mempool.Entry {
-		if *sent >= max(most, 1) {
-			return nil
-		}
-		entries := line.Take(most - *sent)
-		if len(entries) == 0 && *sent == 0 {
-			entries = line.Take(chain.MaxTxBytes)
-		}
-		*sent += mempool.BytesOf(entries)
-		return entries
+	return f.sent[at]
+}
+
+// take moves as many entries to a batch as its leaders may be sent, the fresh first.
+func (f *Forwarder) take(b *batch) []*mempool.Entry {
+	entries := b.fresh.spend(&f.unsent.Fresh)
+	if !f.backlogRests {
+		entries = append(entries, b.backlog.spend(&f.unsent.Backlog)...)
 	}
-	entries := append(take(&f.unsent.Fresh, &b.fresh, f.allowance.Bytes), take(&f.unsent.Backlog, &f.backlogSent, f.allowance.Backlog)...)
 	b.entries = append(b.entries, entries...)
 	return entries
 }

@@ -24,7 +24,9 @@ func (f *Forwarder) AdvanceOutside(height uint64, alarm *pace.Alarm) []outbox.Le
 	via := peerset.To(f.via)
 	letters := f.deliver(nil, f.via.Keys[0], via, height)
 	if f.unsent.Bytes() > 0 && alarm.Reached(f.notBefore) {
-		letters = f.pack(letters, via, f.take(height, f.via.Keys, nil), true)
+		b := f.batchFor(height, f.via.Keys, nil)
+		b.fresh.unasked, b.backlog.unasked = f.allowance.Held, f.allowance.Held/2
+		letters = f.pack(letters, via, f.take(b), true)
 		f.pause(4*shortestPause, alarm)
 	}
 	return letters

@@ -1,18 +1,23 @@
 package intake
 
 import (
+	"time"
+
 	"harbor/chain"
 	"harbor/internal/engine/flow"
+	"harbor/internal/engine/forward"
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/mempool"
+	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/roundblock"
 	"harbor/internal/engine/verify"
 	"harbor/internal/ledger"
+	"harbor/internal/p2p/wire"
 )
 
-// Forward sends the coming leaders what is due to go to them, deliveries included.
+// Forward sends the coming leaders what is due to go to them, deliveries included, and grants credit for this node's own turns.
 func (in *Pools) Forward(h *height.Height, alarm *pace.Alarm) {
 	switch {
 	case !in.forwarder.HasWork():
@@ -22,14 +27,70 @@ func (in *Pools) Forward(h *height.Height, alarm *pace.Alarm) {
 		gaveUp := h.Signed(chain.KindSkip) && in.Seat.MaySign(h)
 		letters, own := in.forwarder.Advance(in.forwarder.Turns(h, gaveUp, alarm), alarm)
 		in.Out.Post(letters...)
-		in.offerOwn(h, own)
+		in.offerOwn(h, own.Entries)
+		for _, demand := range own.Demands {
+			in.bank.OnDemand(nil, h.Member(h.Self).Key, demand, h.Number)
+		}
+	}
+	for _, grant := range in.bank.Advance(h.Number, func(number uint64) forward.Vacancy { return in.vacancy(h, number) }, alarm) {
+		if grant.To != nil {
+			in.Out.Send(outbox.Control, peerset.To(grant.To), &wire.Message{Credit: &grant.Credit})
+		} else if h.Self >= 0 {
+			in.forwarder.OnCredit(h.Self, grant.Credit)
+			alarm.Set(alarm.Now)
+		}
 	}
 }
+
+// vacancy returns the room in a block that this node may lead, at the height of h or a later one.
+func (in *Pools) vacancy(h *height.Height, number uint64) forward.Vacancy {
+	v := forward.Vacancy{Held: in.Offers.ReadyBytes() + in.Checker.OfferedBytes(), Due: h.Due}
+	switch leader := h.Round.Lead; {
+	case number > h.Number:
+		v.Window, v.Due = in.Window.LaterBytes(in.Uptime()), h.Due+time.Duration(number-h.Number)*in.Pace.Period()
+		if leader != nil {
+			v.Held = max(v.Held-leader.Bytes(), 0)
+		}
+	case leader == nil || !leader.Ended():
+		v.Window = in.Window.BlockBytes(h.Failed, in.Uptime())
+	}
+	return v
+}
+
+// Waiting returns the bytes of fresh transactions for the block of h that are unchecked here, or still lack credit. A member's
+// demand counts only up to its share of the power, so a minority cannot make a block seem full.
+func (in *Pools) Waiting(h *height.Height) int {
+	bytes, window := in.Checker.FreshBytes(), float64(in.Window.BlockBytes(h.Failed, in.Uptime()))
+	for owner, wanted := range in.bank.Wanted(h.Number) {
+		if seat, isMember := h.Set.ByKey(owner); isMember {
+			bytes += min(wanted, int(window*float64(h.Member(seat).Power)/float64(h.Set.Power())))
+		}
+	}
+	return bytes
+}
+
+// OnDemand takes a member's request for credit.
+func (in *Pools) OnDemand(h *height.Height, p *peerset.Peer, demand wire.Credit) {
+	if p.Seat >= 0 && h.Self >= 0 {
+		in.bank.OnDemand(p, h.Member(p.Seat).Key, demand, h.Number)
+	}
+}
+
+// OnCredit takes a leader's answer to such a request.
+func (in *Pools) OnCredit(p *peerset.Peer, credit wire.Credit) {
+	if p.Seat >= 0 {
+		in.forwarder.OnCredit(p.Seat, credit)
+	}
+}
+
+// OnUnlinked forgets what a peer has asked for.
+func (in *Pools) OnUnlinked(p *peerset.Peer) { in.bank.OnUnlinked(p) }
 
 // offerOwn puts transactions of this node's clients among the offers for its own block.
 func (in *Pools) offerOwn(h *height.Height, entries []*mempool.Entry) {
 	candidates := make([]verify.Candidate, len(entries))
 	for i, entry := range entries {
+		in.bank.OnForward(nil, entry.Backlog, 1, len(entry.Raw))
 		candidates[i] = verify.Candidate{Tx: entry.Tx, Backlog: entry.Backlog, Pledge: entry.Pledge}
 	}
 	in.add(in.Offers, candidates, ownedBy(h, h.Self), mempool.Entry{})
@@ -72,7 +133,8 @@ func (in *Pools) OnFinal(h *height.Height, executed *ledger.Executed, savedBytes
 // Allow sets how much the node takes from its clients, and sends to a leader, until the next block.
 func (in *Pools) Allow(last flow.Outcome) {
 	allowance := in.Window.OnFinal(last)
-	in.Clients.Allow(allowance.Bytes)
+	in.Clients.Allow(allowance.Held)
 	in.Clients.Age(in.Uptime() - in.Pace.BacklogAfter())
+	in.bank.OnFinal(in.head.Height)
 	in.forwarder.OnFinal(in.head.Height, allowance)
 }

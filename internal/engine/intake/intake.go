@@ -59,6 +59,7 @@ type Pools struct {
 	Checker  *verify.Intake
 
 	forwarder *forward.Forwarder
+	bank      forward.Bank
 	machine   *ledger.Machine
 	head      *ledger.Head
 	// passedOver counts the blocks in a row that had room for this node's transactions, and held none.
@@ -69,8 +70,9 @@ type Pools struct {
 func New(config Config) *Pools {
 	in := &Pools{Config: config, Clients: mempool.New(clientsBytes, 0), Offers: mempool.New(offersBytes, offersFloor)}
 	in.Verifier = &verify.Verifier{Domain: in.Domain, Pools: []*mempool.Pool{in.Clients, in.Offers}, Work: in.Work}
-	in.Checker = &verify.Intake{Verifier: in.Verifier, Background: in.Window.Checking(in.Background), OpenSieve: in.OpenSieve, OnChecked: in.onChecked}
+	in.Checker = &verify.Intake{Verifier: in.Verifier, Background: in.Background, OpenSieve: in.OpenSieve, OnChecked: in.onChecked}
 	in.forwarder = forward.New(forward.Config{Peers: in.Peers, Rider: in.Rider, Pace: in.Pace, Pool: in.Clients, Deliveries: in.Deliveries, Work: in.Work})
+	in.bank = forward.Bank{Pace: in.Pace}
 	return in
 }
 
@@ -124,6 +126,11 @@ func (in *Pools) OnForward(h *height.Height, p *peerset.Peer, m *wire.Forward) {
 		return
 	default:
 		arrival.Pool, arrival.Owner = in.Offers, ownedBy(h, p.Seat)
+		bytes := 0
+		for _, raw := range m.Txs {
+			bytes += len(raw)
+		}
+		in.bank.OnForward(p, m.Backlog, len(m.Txs), bytes)
 	}
 	if in.Affords(p, peerset.CostOfCopy*time.Duration(len(m.Txs))) {
 		in.Checker.Add(arrival, in.Uptime())

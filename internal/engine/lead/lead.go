@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"harbor/chain"
-	"harbor/internal/engine/flow"
 	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/spread"
@@ -42,6 +41,8 @@ type Leader struct {
 
 	// window is the block's limit, and room what it may take just now, as reckoned at roomAt.
 	window, room int
+	// part is the most that one cut may hold.
+	part int
 	// backlog is the bytes that a backlog has had. It may fill the block to lowWater, which rises until the due time.
 	backlog, lowWater int
 	roomAt            time.Duration
@@ -64,6 +65,9 @@ type Moment struct {
 	Window int
 	// Work tells how long a block of so many bytes keeps a validator busy.
 	Work func(bytes int) time.Duration
+	// Sending tells how long they take to leave the leader, and Part how many its link should be given at once.
+	Sending func(bytes int) time.Duration
+	Part    int
 	// Checking means that transactions which came by Due are not in the pool yet.
 	Checking bool
 	// Scarce means that the last block ran out of work. This one's would go to whoever came first, so
@@ -120,18 +124,18 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 	}
 	l.queue.Fill(pool)
 	l.accrue(m, alarm.Now)
-	fresh, backlog := l.split(l.room)
+	nearsEnd := alarm.Reached(m.Due - closingLead)
+	fresh, backlog := l.split(l.usable(nearsEnd))
 	waiting := fresh + backlog
 	isDue := alarm.Reached(m.Due) && (!m.Checking || alarm.Reached(m.Due+l.graceForChecks()))
 	cut.Opens = !l.opened && alarm.Reached(l.opensAt(m))
 	if m.Scarce && !l.opened && !cut.Opens {
 		waiting = 0
 	}
-	// So near the end, an opening of its own would only hold up the last part at the helpers.
-	nearsEnd := alarm.Reached(m.Due - closingLead)
 	closes := !l.closing && l.opened && nearsEnd
 	l.closing = l.closing || closes
 	switch {
+	// Near the end, an opening of its own would only hold up the last part at the helpers.
 	case isDue || cut.Opens && !nearsEnd:
 	case l.parts >= mostEarlyParts:
 		return cut, false
@@ -145,13 +149,13 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 		waiting = 0
 	}
 	if waiting > 0 {
-		fresh, backlog = l.split(min(l.room, largestPart))
+		fresh, backlog = l.split(min(l.usable(nearsEnd), l.part))
 		old := l.queue.Backlog.Take(backlog)
 		cut.Entries, l.backlog = append(l.queue.Fresh.Take(fresh), old...), l.backlog+mempool.BytesOf(old)
 	}
 	bytes := mempool.BytesOf(cut.Entries)
 	l.room, l.bytes = l.room-bytes, l.bytes+bytes
-	cut.Ends = isDue && (bytes == 0 || waiting <= largestPart || l.parts >= mostEarlyParts)
+	cut.Ends = isDue && (bytes == 0 || waiting <= l.part || l.parts >= mostEarlyParts)
 	l.parts, l.sentAt, l.opened, l.ended = l.parts+1, alarm.Now, l.opened || cut.Opens, cut.Ends
 	switch {
 	case nearsEnd:
@@ -168,7 +172,7 @@ func (l *Leader) graceForChecks() time.Duration { return min(l.pace.Period()/10,
 
 // enoughForAPart is never so little that the largest transaction would fit in neither class's share.
 func (l *Leader) enoughForAPart() int {
-	return max(min(max(fullPart, l.bytes/4), largestPart, l.window/4), 2*chain.MaxTxBytes)
+	return max(min(max(fullPart, l.bytes/4), l.part, l.window/4), 2*chain.MaxTxBytes)
 }
 
 // split shares out some of the room between what is fresh and the backlog.
@@ -182,20 +186,28 @@ func (l *Leader) backlogRoom(fresh int) int {
 	return max((l.bytes-l.backlog+fresh)/shares-l.backlog, l.lowWater-l.bytes-fresh, 0)
 }
 
-// accrue lets out the window over the period that ends when the block is due. A leader that starts late has
-// what it missed at once. From then on unused room builds up to half the window, since validators cannot
-// save up their idle time.
+// accrue lets out half of the window at once, and the rest at a rate that the leader's link sustains, until the last
+// of it could just leave in time. So a leader that starts late makes a smaller block, and the ledger gets back on time.
+// Unused room builds up to half the window, since validators cannot save up their idle time.
 func (l *Leader) accrue(m Moment, now time.Duration) {
-	due := m.Due - m.Delay
-	period, until := l.pace.Period(), min(now, due)
+	period, sending := l.pace.Period(), m.Sending(m.Window)
+	until, span := min(now, m.Due-m.Delay-sending/3), max(sending*7/4, period/2)
 	most := max(l.room, m.Window/2)
 	if !l.started || l.bytes == 0 && now-l.begunAt < period/4 {
-		l.started, l.room, l.roomAt, most = true, 0, due-period, m.Window
+		l.started, l.room, l.roomAt, most = true, m.Window/2, l.begunAt, m.Window
 	}
 	if until > l.roomAt {
-		l.room, l.roomAt = l.room+int(time.Duration(m.Window)*(until-l.roomAt)/period), until
+		l.room, l.roomAt = l.room+int(time.Duration(m.Window)*(until-l.roomAt)/span), until
 	}
-	l.window = m.Window
-	l.lowWater = int(time.Duration(flow.BacklogRoom(m.Window)) * max(period-(due-until), 0) / period)
+	l.window, l.part = m.Window, min(max(m.Part, smallestPart), largestPart)
+	l.lowWater = int(time.Duration(m.Window/2) * max(period-max(m.Due-m.Delay-now, 0), 0) / period)
 	l.room = max(min(l.room, most, l.window-l.bytes), 0)
+}
+
+// usable keeps a little of the window for the end, so that one entry node's flood does not shut out what others bring late.
+func (l *Leader) usable(nearsEnd bool) int {
+	if nearsEnd {
+		return l.room
+	}
+	return max(min(l.room, l.window-l.window/16-l.bytes), 0)
 }

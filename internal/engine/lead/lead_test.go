@@ -26,6 +26,7 @@ func TestWhateverArrivesABlockIsOpenedOnceAndEndsOnTimeWithinItsLimits(t *testin
 		p.SetInterval(100*time.Millisecond + duration("interval", 10*time.Second))
 		m := Moment{Due: duration("due", p.Period()), Checking: rapid.Bool().Draw(t, "checking"), Scarce: rapid.Bool().Draw(t, "scarce")}
 		m.Window, m.Work = rapid.IntRange(64<<10, chain.MaxBlockTxBytes).Draw(t, "window"), instant
+		m.Sending, m.Part = instant, rapid.IntRange(0, 2*largestPart).Draw(t, "part")
 		m.OpenFrom = duration("open from", m.Due)
 		leader, raw := New(p, 0), make([]byte, chain.MaxTxBytes)
 		var now, sentAt, arrivesAt time.Duration
@@ -81,7 +82,7 @@ func stream(backlog, freshEach int) (fresh, old, last int) {
 		}
 	}
 	add(backlog, true)
-	leader, m := New(p, 0), Moment{Due: time.Second, Window: 1000 * size, Work: instant}
+	leader, m := New(p, 0), Moment{Due: time.Second, Window: 1000 * size, Work: instant, Sending: instant, Part: largestPart}
 	for now := 10 * time.Millisecond; !leader.Ended(); now += 10 * time.Millisecond {
 		add(freshEach, false)
 		alarm := pace.NewAlarm(now)
@@ -98,8 +99,8 @@ func stream(backlog, freshEach int) (fresh, old, last int) {
 	return fresh, old, last
 }
 
-func TestABacklogFillsAQuarterOfTheWindowAndCostsNothingFreshABlock(t *testing.T) {
-	for freshEach, share := range map[int]int{0: 250, 1: 150, 3: 37} {
+func TestABacklogFillsHalfOfTheWindowAndCostsNothingFreshABlock(t *testing.T) {
+	for freshEach, share := range map[int]int{0: 500, 1: 400, 3: 200, 5: 62} {
 		fresh, old, last := stream(5000, freshEach)
 		require.Equal(t, 100*freshEach, fresh)
 		require.InDelta(t, share, old, 1)
@@ -113,12 +114,29 @@ func TestABacklogDoesNotStarve(t *testing.T) {
 	require.Greater(t, old, 100)
 }
 
+func TestALeaderThatStartsLateMakesASmallerBlock(t *testing.T) {
+	for left, want := range map[time.Duration]int{time.Second: 1000, 125 * time.Millisecond: 750, 0: 500} {
+		p, pool := pace.New(), mempool.New(64<<20, 0)
+		p.SetInterval(time.Second)
+		for i := range uint32(2000) {
+			tx := &chain.Tx{Raw: make([]byte, 1000)}
+			binary.BigEndian.PutUint32(tx.ID[:], i)
+			require.NoError(t, pool.Add(&mempool.Entry{Tx: tx}, mempool.Ledger{Saved: func(chain.TxID) bool { return false }}))
+		}
+		leader := New(p, 0)
+		for now := time.Duration(0); !leader.Ended(); now += 5 * time.Millisecond {
+			leader.Next(pool, Moment{Due: left, Window: 1_000_000, Work: instant, Sending: instant}, new(pace.NewAlarm(now)))
+		}
+		require.Equal(t, 1000*want, leader.Bytes())
+	}
+}
+
 func TestABlockThatIsBegunJustBeforeItIsDueIsOnePart(t *testing.T) {
 	p, pool := pace.New(), mempool.New(64<<20, 0)
 	p.SetInterval(250 * time.Millisecond)
 	tx := &chain.Tx{Raw: make([]byte, 1000)}
 	require.NoError(t, pool.Add(&mempool.Entry{Tx: tx}, mempool.Ledger{Saved: func(chain.TxID) bool { return false }}))
-	leader, m := New(p, 0), Moment{Due: 5 * time.Millisecond, Window: 1 << 20, Work: instant}
+	leader, m := New(p, 0), Moment{Due: 5 * time.Millisecond, Window: 1 << 20, Work: instant, Sending: instant}
 
 	alarm := pace.NewAlarm(0)
 	_, due := leader.Next(pool, m, &alarm)

@@ -119,6 +119,9 @@ func (p *Pool) Len() int { return len(p.byID) }
 // Bytes returns how much of the pool is used.
 func (p *Pool) Bytes() int { return p.ready.used + p.parked.used }
 
+// ReadyBytes returns the size of the transactions that a block could hold.
+func (p *Pool) ReadyBytes() int { return p.byClass.total() }
+
 // Has reports whether a transaction is in the pool.
 func (p *Pool) Has(id chain.TxID) bool {
 	p.mutex.RLock()

@@ -36,6 +36,8 @@ type Letter struct {
 	Message *wire.Message
 	// InJob is for a letter that takes long to send, and that the engine's next step does not wait for.
 	InJob bool
+	// Sent, if set, is called once the job has handed the letter to the links.
+	Sent func()
 }
 
 // Letter addresses a message of this class.
@@ -95,6 +97,12 @@ func (o *Outbox) Post(letters ...Letter) {
 			for _, l := range beside {
 				o.Send(l.Class, l.To, l.Message)
 			}
-		}, func() {})
+		}, func() {
+			for _, l := range beside {
+				if l.Sent != nil {
+					l.Sent()
+				}
+			}
+		})
 	}
 }

@@ -109,8 +109,11 @@ func (s *Set) IsPresent(seat int) bool {
 	return presence == consensus.Present
 }
 
-// Trip returns the round trip to a peer.
-func (s *Set) Trip(p *Peer) time.Duration { return min(s.network.RoundTrip(p.ID), pace.LongestTrip) }
+// RoundTrip returns the least of the latest round trips to a peer.
+func (s *Set) RoundTrip(p *Peer) time.Duration { return s.network.RoundTrip(p.ID) }
+
+// Trip returns as much of the round trip to a peer as a wait may allow for.
+func (s *Set) Trip(p *Peer) time.Duration { return min(s.RoundTrip(p), pace.LongestTrip) }
 
 // Farthest returns the longest round trip to any of some peers, after which all should have answered.
 func (s *Set) Farthest(peers []*Peer) (trip time.Duration) {

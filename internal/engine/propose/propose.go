@@ -49,6 +49,8 @@ type Proposer struct {
 	Checker    *verify.Intake
 	Deliveries *mempool.Deliveries
 	Prover     *prove.Prover
+	// Waiting returns the bytes of fresh transactions that are meant for the block of a height, and not among the Offers.
+	Waiting func(*height.Height) int
 
 	// exhausted means that the newest block ran out of work.
 	exhausted bool
@@ -84,7 +86,7 @@ func (p *Proposer) moment(h *height.Height) lead.Moment {
 	opensFrom := attendance.OpensFrom(h)
 	due := max(h.RoundStart(), opensFrom)
 	moment := lead.Moment{
-		Due: due, Delay: due - h.RoundStart(), OpenFrom: opensFrom, Work: p.Window.Work,
+		Due: due, Delay: due - h.RoundStart(), OpenFrom: opensFrom, Work: p.Window.Work, Sending: p.Window.Sending, Part: h.Round.Block.Stream().PartBytes(),
 		Scarce: p.exhausted, Checking: p.Checker.HoldsFrom(due, p.appetite(h)),
 	}
 	if !p.makesOnlyEmptyBlocks(h) {
@@ -147,7 +149,7 @@ func (p *Proposer) deal(h *height.Height, next *verify.Part, helpers peerset.Hel
 	round := h.Round
 	err := round.Block.Deal(next, helpers, haste, now, func(letters []outbox.Letter) {
 		if h.Round == round && !h.Saving {
-			p.Router.Deal(h, letters)
+			p.Router.Deal(h, p.Window.Time(letters))
 		}
 	})
 	if err != nil {
@@ -193,7 +195,7 @@ func (p *Proposer) OnVoid(h *height.Height, cause error) {
 func (p *Proposer) Proposal(h *height.Height, statement chain.Statement) *wire.Proposal {
 	proposal := &wire.Proposal{Vote: chain.Vote{Statement: statement}, Header: h.Blocks[statement.Block].Header, Lock: h.Lock()}
 	if proposal.Lock == nil {
-		proposal.Parts, proposal.Spare = uint8(h.Round.Block.Stream().Len()), uint32(h.Round.Lead.Spare(p.Checker.FreshBytes()))
+		proposal.Parts, proposal.Spare = uint8(h.Round.Block.Stream().Len()), uint32(h.Round.Lead.Spare(p.Waiting(h)))
 	}
 	proposal.Collectors = voting.Collectors(p.helpers(h, isAround))
 	return proposal

@@ -17,7 +17,6 @@ import (
 	"harbor/internal/engine/execute"
 	"harbor/internal/engine/job"
 	"harbor/internal/engine/outbox"
-	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/spread"
 	"harbor/internal/engine/trace"
@@ -56,8 +55,6 @@ type Config struct {
 	Verifier   *verify.Verifier
 	Background job.Runner
 	Past       *Past
-	// OnChoked is called if parts are still missing a Retry after the proposal.
-	OnChoked func()
 	// OnPart takes the bytes of transactions in each part that is ready to run.
 	OnPart func(bytes int)
 	// Clock is the wall clock, for the trace.
@@ -76,8 +73,6 @@ type Block struct {
 	stream   *spread.Stream
 	run      *execute.Run
 	proposal *wire.Proposal
-	// chokesAt is when the parts that the proposal counts are overdue.
-	chokesAt time.Duration
 	// checking counts the parts that are being checked.
 	checking int
 	tab      wire.Tab
@@ -90,7 +85,7 @@ type Block struct {
 // New starts the block after parent, in a round whose leader has that seat.
 func New(config Config, parent verify.Parent, position chain.Position, leader int) *Block {
 	return &Block{
-		config: config, parent: parent, chokesAt: pace.Never, isOwn: leader == config.Peers.Self(),
+		config: config, parent: parent, isOwn: leader == config.Peers.Self(),
 		stream: spread.New(config.Config, position, leader), run: execute.NewRun(config.Peers.Members().Members()[leader].Name),
 	}
 }
@@ -196,7 +191,6 @@ func (b *Block) Propose(proposal *wire.Proposal, arrived chain.Time, now time.Du
 	if proposal.Parts > 0 && !b.isOwn {
 		b.stream.Expect(int(proposal.Parts), now)
 		b.close(int(proposal.Parts))
-		b.chokesAt = now + b.config.Pace.Retry()
 		b.Trace.LateTxs = max(int(proposal.Header.TxCount)-b.run.TxsRun, 0)
 		b.config.Work.LateTxs.Add(uint64(b.Trace.LateTxs))
 	}

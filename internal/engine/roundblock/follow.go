@@ -6,7 +6,6 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/engine/outbox"
-	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/verify"
 	"harbor/internal/p2p/compact"
@@ -46,15 +45,12 @@ func limit(mostBytes int, certified bool) int {
 }
 
 // Follow starts to check the parts that are whole, as far as TakesParts allows.
-func (b *Block) Follow(mostBytes int, certified bool, alarm *pace.Alarm) {
+func (b *Block) Follow(mostBytes int, certified bool) {
 	if b.isOwn || b.run.IsOver() {
 		return
 	}
 	if b.IsWhole() {
 		b.Stamp(&b.Trace.Whole)
-	} else if alarm.Reached(b.chokesAt) {
-		b.chokesAt = pace.Never
-		b.config.OnChoked()
 	}
 	if !b.TakesParts(mostBytes, certified) {
 		return

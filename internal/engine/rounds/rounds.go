@@ -93,11 +93,11 @@ func (p *Planner) OpenRound(h *height.Height, now time.Duration) {
 	set, leader := h.Set, h.Leader()
 	blocks := roundblock.Config{
 		Config: spread.Config{
-			Domain: p.Domain, Peers: p.Peers, Pace: p.Pace, BlockBytes: p.Window.OwnBytes, Work: p.Work,
+			Domain: p.Domain, Peers: p.Peers, Pace: p.Pace, BlockBytes: p.Window.OwnBytes, Sending: p.Window.Sending, Work: p.Work,
 			Sign: func(word []byte, then func(chain.Signature)) { p.Seat.Pen.Seal(set, word, then) },
 		},
 		Verifier: p.Verifier, Background: p.Window.Checking(p.Background), Past: p.Past,
-		OnPart: p.Window.Count, OnChoked: p.Window.Choke, Clock: p.Now,
+		OnPart: p.Window.Count, Clock: p.Now,
 	}
 	round := &height.Round{
 		Position: h.Position(), Route: voting.NewRoute(p.Peers, p.Pace, leader),

@@ -1,11 +1,14 @@
 package spread
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"harbor/chain"
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/peerset"
+	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
 )
 
@@ -24,7 +27,7 @@ const (
 
 const (
 	// A shard fits the first window of a connection that has been idle, under any congestion control.
-	shardBytes     = 12 << 10
+	largestShard   = 12 << 10
 	lastShardBytes = 2700
 	// More shards than this cost more in messages than their small size gains.
 	mostLastShards = 16
@@ -40,7 +43,7 @@ const (
 // A shape is how many shards a part has, and how many rebuild it. The zero shape is for a whole part.
 type shape struct{ needed, total int }
 
-func shapeOf(size, members int, helpers peerset.Helpers, haste Haste) shape {
+func shapeOf(size, shardBytes, members int, helpers peerset.Helpers, haste Haste) shape {
 	count := min(len(helpers.Seats), MaxParts)
 	// Among near neighbours no window is small and no core is spare, so the fewest messages are best.
 	if size == 0 || count < leastHelpers || members <= wholeMembers && size*members <= wholeTotalBytes || helpers.AllNearby && size <= shardBytes {
@@ -59,7 +62,11 @@ func shapeOf(size, members int, helpers peerset.Helpers, haste Haste) shape {
 }
 
 // A dealer remembers which helpers have had a shard, so that the next go to others.
-type dealer struct{ early, late int }
+type dealer struct {
+	early, late int
+	// freeAt is when each seat should have passed on all that it was dealt.
+	freeAt map[int]time.Duration
+}
 
 // choose returns the seats that pass on a part's shards. Late parts take the nearest, and early ones
 // start where those end.
@@ -76,11 +83,52 @@ func (d *dealer) choose(helpers peerset.Helpers, count int, haste Haste) []int {
 	return seats
 }
 
+// relieve returns the chosen seats unless one of them is still sending, and otherwise those that will be free first.
+// On a slow link the queue at a near helper is longer than the way to a far one.
+func (d *dealer) relieve(chosen []int, helpers peerset.Helpers, fanOut, now time.Duration) []int {
+	freeAt := func(seat int) time.Duration { return max(d.freeAt[seat], now) }
+	if slices.ContainsFunc(chosen, func(seat int) bool { return freeAt(seat) > now+peer.Nearby }) {
+		chosen = slices.SortedStableFunc(slices.Values(helpers.Seats), func(a, b int) int { return cmp.Compare(freeAt(a), freeAt(b)) })[:len(chosen)]
+	}
+	if d.freeAt == nil {
+		d.freeAt = map[int]time.Duration{}
+	}
+	for _, seat := range chosen {
+		d.freeAt[seat] = freeAt(seat) + fanOut
+	}
+	return chosen
+}
+
+// leavingIn returns how many bytes leave this node in one of so many parts of the period.
+func (s *Stream) leavingIn(parts float64) int {
+	const sample = 64 << 10
+	return int(sample * s.Pace.Period().Seconds() / parts / max(s.Sending(sample), time.Microsecond).Seconds())
+}
+
+// shardBytes is as much as a helper can send to everyone in a sixth of the period.
+func (s *Stream) shardBytes() int {
+	return min(max(s.leavingIn(6)/s.Peers.Members().Len(), lastShardBytes), largestShard)
+}
+
+// PartBytes is the most that a part should hold on a slow link. Helpers can start only once a part has left the leader,
+// and each small shard bears the names of all the others.
+func (s *Stream) PartBytes() int {
+	bytes := s.leavingIn(16)
+	if shard := s.shardBytes(); shard < largestShard {
+		return min(bytes, mostLastShards*shard)
+	}
+	return bytes
+}
+
+// FanOut is how long a helper needs to send a shard to everyone.
+func (s *Stream) FanOut() time.Duration { return s.Sending(s.shardBytes() * s.Peers.Members().Len()) }
+
 // Deal hands send the letters that take the leader's next part to everyone, once that is signed. Without
 // data, it is only a sign of life.
 func (s *Stream) Deal(data []byte, helpers peerset.Helpers, haste Haste, now time.Duration, send func([]outbox.Letter)) error {
-	shape := shapeOf(len(data), s.Peers.Members().Len(), helpers, haste)
-	seats := s.dealer.choose(helpers, shape.total, haste)
+	shape := shapeOf(len(data), s.shardBytes(), s.Peers.Members().Len(), helpers, haste)
+	fanOut := s.Sending(len(data) / max(shape.needed, 1) * s.Peers.Members().Len())
+	seats := s.dealer.relieve(s.dealer.choose(helpers, shape.total, haste), helpers, fanOut, now)
 	p, err := cut(&wire.BlockPart{Position: s.position, Number: uint8(len(s.parts))}, data, shape, seats)
 	if err != nil {
 		return err

@@ -43,7 +43,8 @@ type Intake struct {
 	OnChecked func(*Arrival)
 
 	queue []*Arrival
-	// busySince is when the oldest that is being checked came.
+	// batch is being checked, and its oldest came at busySince.
+	batch     []*Arrival
 	busySince time.Duration
 	busy      bool
 }
@@ -114,6 +115,16 @@ func (in *Intake) FreshBytes() (bytes int) {
 	return bytes
 }
 
+// OfferedBytes returns the size of what has come for a block of this node, and is not in its pool yet.
+func (in *Intake) OfferedBytes() (bytes int) {
+	for _, a := range slices.Concat(in.queue, in.batch) {
+		if !a.Adopted {
+			bytes += a.bytes - 32*len(a.Raw)
+		}
+	}
+	return bytes
+}
+
 // wanted returns how many arrivals and transactions are to be checked, and when the oldest came.
 func (in *Intake) wanted(appetite Appetite) (arrivals, txs int, since time.Duration) {
 	since = pace.Never
@@ -146,12 +157,12 @@ func (in *Intake) Advance(neededAt time.Duration, appetite Appetite, alarm *pace
 		most = fullBatch
 	}
 	batch, sieve := in.takeBatch(max(most/arrivals, leastShare), appetite), in.OpenSieve()
-	in.busy, in.busySince = true, since
+	in.busy, in.batch, in.busySince = true, batch, since
 	in.Background(func() {
 		defer sieve.Gate.Close()
 		in.Verifier.checkArrivals(batch, sieve)
 	}, func() {
-		in.busy = false
+		in.busy, in.batch = false, nil
 		for _, a := range batch {
 			in.OnChecked(a)
 		}
@@ -166,14 +177,14 @@ func (in *Intake) takeBatch(share int, appetite Appetite) (batch []*Arrival) {
 		if !a.isWanted(appetite) {
 			return false
 		}
-		count := 0
+		count, before := 0, a.bytes
 		for ; count < min(share, len(a.Raw)) && (!a.Backlog || backlog < backlogBatch); count++ {
 			if a.bytes -= len(a.Raw[count]) + 32; a.Backlog {
 				backlog += len(a.Raw[count])
 			}
 		}
 		if taken := *a; count > 0 {
-			taken.Raw, a.Raw = a.Raw[:count:count], a.Raw[count:]
+			taken.Raw, taken.bytes, a.Raw = a.Raw[:count:count], before-a.bytes, a.Raw[count:]
 			batch = append(batch, &taken)
 		}
 		return len(a.Raw) == 0

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/internal/knownbug"
 	"harbor/internal/lab/schedule"
 )
 
@@ -66,19 +65,35 @@ func TestFrozenLeadersInASuddenLoadKeepWaits(t *testing.T) {
 	require.Empty(t, broken)
 }
 
+// requireShedding wants the second phase to make nine blocks in ten and to save so many a second, as a mean of the seeds.
+// No one seed may fall below two thirds of the blocks, or below half of the load that fitted.
+func requireShedding(t *testing.T, x Exam, faults string, saved int) {
+	var sum PhaseReport
+	seeds := 0
+	require.Empty(t, firstBreach(t, x, faults, func(x Exam) string {
+		x.Impatient = true
+		full := must(x.Run(t.Context(), nil)).Phases[1]
+		seeds, sum.BlocksASecond, sum.Saved = seeds+1, sum.BlocksASecond+full.BlocksASecond, sum.Saved+full.Saved
+		if 3*full.BlocksASecond < 2 || 2*full.Saved < x.Rate {
+			return fmt.Sprintf("it made %.2f blocks and saved %d a second", full.BlocksASecond, full.Saved)
+		}
+		return ""
+	}))
+	t.Logf("%.2f blocks and %d transactions a second", sum.BlocksASecond/float64(seeds), sum.Saved/seeds)
+	require.GreaterOrEqual(t, sum.BlocksASecond/float64(seeds), 0.9)
+	require.GreaterOrEqual(t, sum.Saved/seeds, saved)
+}
+
 func TestFullMachinesShedLoadAndKeepTheirPace(t *testing.T) {
 	x := DefaultExam()
 	x.Cores, x.Rate = 1, 500
-	const faults = "phase fits 6s\nphase full 12s\nat 0s for 18s cpu-limit all 0.12\nat 6s for 12s burst quill 10000"
-	broken := firstBreach(t, x, faults, lostPace(t))
-	knownbug.Expect(t, "known-01-full-machines-collapse", func(t require.TestingT) { require.Empty(t, broken) })
+	requireShedding(t, x, "phase fits 6s\nphase full 12s\nat 0s for 18s cpu-limit all 0.12\nat 6s for 12s burst quill 10000", 3*x.Rate/2)
 }
 
 func TestFullLinksShedLoadAndKeepTheirPace(t *testing.T) {
 	x := DefaultExam()
 	x.UplinkMbit, x.Rate = 8, 1000
-	broken := firstBreach(t, x, "phase fits 6s\nphase full 12s\nat 6s for 12s burst quill 12000", lostPace(t))
-	knownbug.Expect(t, "known-08-full-links-collapse", func(t require.TestingT) { require.Empty(t, broken) })
+	requireShedding(t, x, "phase fits 6s\nphase full 12s\nat 6s for 12s burst quill 12000", 2*x.Rate)
 }
 
 // The machines have room for their blocks, but would have none for skips or questions from all to all.

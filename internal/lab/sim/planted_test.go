@@ -109,12 +109,12 @@ var slowdowns = []bug{
 	{"nothing written ahead", "internal/engine/execute/pipeline.go", "w.draft.Add(w.building.SoFar())", ""},
 	{"a block goes to the vote journal too", "internal/engine/voter/voter.go", "h.Round.Block.Draft()", "nil"},
 	{"known signatures checked again", "internal/engine/verify/verify.go", "return pool.Holds(tx)", "return false"},
-	{"no allowance for forwards", "internal/engine/forward/forward.go", "f.via, f.allowance, f.backlogSent = nil, allowance, 0", "f.via, f.backlogSent, f.allowance.Backlog = nil, 0, chain.MaxBlockTxBytes"},
+	{"no credit for forwards", "internal/engine/forward/purse.go", "p.unasked + p.credit - p.sent", "chain.MaxBlockTxBytes"},
 	{"helpers at any distance", "internal/engine/peerset/presence.go", "trips[seat] = s.TripTo(seat)", "trips[seat] = 0"},
 	{"no beat awaited", "internal/consensus/timeout.go", "min(proposalAt, max(begun, s.HeardAt)+r.Beat)", "max(proposalAt, begun)"},
 	{"no beat sent", "internal/engine/lead/lead.go", "l.sentAt + l.pace.Beat()", "l.sentAt + time.Hour"},
 	{"no bench", "internal/engine/pace/bench.go", "return r != nil && now < r.until", "return r != nil && false"},
-	{"no limit on a block's size", "internal/engine/flow/window.go", "max(int(bytes), floorBytes)", "max(int(bytes), chain.MaxBlockTxBytes)"},
+	{"no limit on a block's size", "internal/engine/flow/window.go", "max(int(bytes), leastBlockBytes)", "max(int(bytes), chain.MaxBlockTxBytes)"},
 }
 
 func TestPlantedSlowdownsAreCaught(t *testing.T) { plantFor(t, "^TestFastPath", slowdowns) }

@@ -57,7 +57,10 @@ type Message struct {
 	WantStanding    *WantStanding    `codec:"added"`
 	Standing        *Standing        `codec:"added"`
 
-	Lock *Lock `codec:"added"`
+	Lock   *Lock   `codec:"added"`
+	Demand *Credit `codec:"added"`
+	Credit *Credit `codec:"added"`
+	Probe  *Probe  `codec:"added"`
 }
 
 // Spare asks for no parts of new blocks for two seconds. The sender is so far behind that it fetches those blocks.

@@ -72,6 +72,9 @@ func samples() []*Message {
 			Whereabouts: []chain.Whereabouts{whereabouts}, OlderPeers: true,
 		}},
 		{Lock: &Lock{Nonce: chain.Hash{84}, Position: position, Locked: 85, Key: chain.PublicKey{86}, Signature: chain.Signature{87}}},
+		{Demand: &Credit{Height: 84, Bytes: 85, Backlog: true}},
+		{Credit: &Credit{Height: 86, Bytes: 87}},
+		{Probe: &Probe{Number: 88, IsAnswer: true, Padding: []byte{89}}},
 	}
 }
 

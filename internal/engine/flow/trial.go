@@ -1,0 +1,73 @@
+package flow
+
+import (
+	"time"
+
+	"harbor/internal/engine/outbox"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+)
+
+// This file says when a node times its uplink, and what follows from the result.
+
+// calmPeriods is the longest between two trials on a ledger that carries load.
+const calmPeriods = 32
+
+// Time takes the letters of a part or shard that are about to leave, if any, and returns them with any probes.
+func (w *Window) Time(burst []outbox.Letter) []outbox.Letter {
+	now := w.Uptime()
+	if len(burst) == 0 && !w.needsBareTrial(now) {
+		return nil
+	}
+	w.timedUsual = min(w.timedUsual, w.Pace.Usual())
+	if burst = w.uplink.send(burst, now-w.uplink.sentAt >= w.trialGap(), now); w.uplink.sentAt == now {
+		w.timedBytes, w.timedUsual = max(w.bytes, w.lastBytes), w.Pace.Usual()
+	}
+	return burst
+}
+
+// needsBareTrial holds for a large validator, which is seldom a helper and would otherwise offer what its link cannot
+// take. The seats take turns, so that their padding does not meet.
+func (w *Window) needsBareTrial(now time.Duration) bool {
+	const turns = 4
+	u, self := &w.uplink, w.Peers.Self()
+	return (u.proven == 0 || u.isInDoubt) && self >= 0 && w.lastBytes >= leastBlockBytes && w.Peers.IsLarge(self) &&
+		int(now/w.Pace.Period())%turns == self%turns
+}
+
+// trialGap is how long after one trial the next is worth its messages.
+func (w *Window) trialGap() time.Duration {
+	u, period, bytes := &w.uplink, w.Pace.Period(), max(w.bytes, w.lastBytes)
+	nearsLimit := bytes > w.bytesAt(linkOffer(u.limit))/2
+	outgrowsProof := bytes > 2*w.timedBytes && bytes > w.bytesAt(linkOffer(u.proven))/4
+	switch {
+	case len(u.probes) > 0:
+		return offerLasts * period
+	case u.proven == 0, u.isInDoubt, outgrowsProof, nearsLimit && u.isRising:
+		return period * 3 / 4
+	case bytes < leastBlockBytes/2:
+		return pace.Never
+	case nearsLimit, w.Pace.Usual() > w.timedUsual*5/4+jitter:
+		return offerLasts * period
+	default:
+		return calmPeriods * period
+	}
+}
+
+// OnProbed takes a peer's answer to a probe.
+func (w *Window) OnProbed(p *peerset.Peer, number uint32) {
+	if w.uplink.onAnswer(p, number, w.Uptime()); w.uplink.conclude(w.Uptime()) {
+		w.offered, w.stale = min(w.offered, linkOffer(w.uplink.limit)), true
+	}
+}
+
+// linkShare is how much of its uplink a node offers. A block's shards are a third larger than it is, and can leave
+// only between the parent's end and the due time.
+const linkShare = 0.55
+
+func linkOffer(rate float64) Rate { return Rate(min(max(rate*linkShare, 1), mostOffer)) }
+
+// Sending is how long so many bytes take to leave this node, as far as its uplink is known to have a limit.
+func (w *Window) Sending(bytes int) time.Duration {
+	return min(time.Duration(float64(bytes)/w.uplink.limit*float64(time.Second)), w.Pace.Period())
+}

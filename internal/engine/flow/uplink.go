@@ -1,0 +1,153 @@
+package flow
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"harbor/internal/engine/outbox"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
+)
+
+// An uplink measures how fast a node can send, by how long its own shards queue.
+//
+// A leader or helper sends its shards in one burst. Now and then it sends a few peers a Probe right behind them.
+// Whatever an answer takes beyond the link's least round trip was spent in a queue, so the burst's bytes over that
+// delay are the rate. Calm blocks are thus enough to tell what an overload may have.
+type uplink struct {
+	peers  *peerset.Set
+	uptime func() time.Duration
+
+	// limit is in bytes a second, and is mostOffer until a burst has queued. The node has been seen to reach proven.
+	limit, proven float64
+	// isInDoubt means that the last trial fell far short of the one before, and isRising that it went well beyond.
+	isInDoubt, isRising bool
+	// queued is the bytes that should still have waited at queuedAt, had they left at the limit.
+	queued   float64
+	queuedAt time.Duration
+
+	// number is that of the newest trial, whose probes left at sentAt, behind so many bytes.
+	number uint32
+	sentAt time.Duration
+	behind float64
+	probes []probe
+	// handing is how long the node took to hand them to its links. That is a wait for a core, which the Gauge sees.
+	handing time.Duration
+}
+
+// A probe is one peer's part in a trial. Its weight is 1, or the peer's share of the draws if that is more.
+type probe struct {
+	peer     *peerset.Peer
+	weight   float64
+	trip     time.Duration
+	delay    time.Duration
+	answered bool
+}
+
+const (
+	// A trial draws so many validators by power, and goes by the delay that the quickest few keep within. A minority
+	// gets about four of the draws, so it can neither lengthen that delay nor hide it.
+	draws, quickest = 12, 5
+	// barePadding is for each probe of a trial that follows no shards.
+	barePadding = 24 << 10
+	// A delay within jitter may be no queue at all, and so sets no limit.
+	jitter = 2 * peer.Nearby
+)
+
+// send takes a burst that is about to leave. If tries is set, it adds the probes of a new trial.
+func (u *uplink) send(burst []outbox.Letter, tries bool, now time.Duration) []outbox.Letter {
+	each, copies := barePadding, 0
+	for _, letter := range burst {
+		each, copies = letter.Message.BlockBytes(), copies+len(letter.To)
+	}
+	u.queued, u.queuedAt = max(u.queued-u.limit*(now-u.queuedAt).Seconds(), 0)+float64(each*copies), now
+	if !tries || len(burst) > 0 && each*copies < leastBlockBytes/2 {
+		return burst
+	}
+	u.number, u.sentAt, u.behind = u.number+1, now, u.queued
+	u.draw()
+	// A peer that was served first would answer before the rest of the burst had left.
+	for i := range burst {
+		burst[i].To = slices.SortedStableFunc(slices.Values(burst[i].To), func(a, b peer.ID) int { return u.placeOf(a) - u.placeOf(b) })
+	}
+	for _, drawn := range u.probes {
+		m := &wire.Probe{Number: u.number}
+		// A link that shares its rate fairly would let a lone probe pass the burst.
+		if !slices.ContainsFunc(burst, func(l outbox.Letter) bool { return slices.Contains(l.To, drawn.peer.ID) }) {
+			m.Padding = make([]byte, min(each, wire.MaxPadding))
+			u.behind += float64(len(m.Padding))
+		}
+		letter := outbox.Block.Letter(peerset.To(drawn.peer), &wire.Message{Probe: m}).Beside()
+		letter.Sent = func() { u.handing = u.uptime() - now }
+		burst = append(burst, letter)
+	}
+	return burst
+}
+
+// placeOf returns the index of a peer's probe, or −1.
+func (u *uplink) placeOf(id peer.ID) int {
+	return slices.IndexFunc(u.probes, func(each probe) bool { return each.peer.ID == id })
+}
+
+// draw lays the linked validators side by side, each as long as its power, and takes those at equal steps.
+func (u *uplink) draw() {
+	members, linked := u.peers.Members().Members(), 0.0
+	seats := slices.DeleteFunc(slices.Clone(u.peers.ByPower()), func(seat int) bool { return seat == u.peers.Self() || len(u.peers.At(seat)) == 0 })
+	for _, seat := range seats {
+		linked += float64(members[seat].Power)
+	}
+	_, point := math.Modf(float64(u.number) * math.Phi)
+	u.probes = nil
+	for _, seat := range seats {
+		before, share := int(point), float64(members[seat].Power)/linked*draws
+		if point += share; int(point) > before {
+			p := u.peers.At(seat)[0]
+			u.probes = append(u.probes, probe{peer: p, weight: max(share, 1), trip: u.peers.RoundTrip(p)})
+		}
+	}
+}
+
+// onAnswer takes a peer's answer to a probe.
+func (u *uplink) onAnswer(p *peerset.Peer, number uint32, now time.Duration) {
+	for i := range u.probes {
+		if each := &u.probes[i]; each.peer == p && number == u.number && !each.answered {
+			each.delay, each.answered = now-u.sentAt-each.trip, true
+		}
+	}
+}
+
+// conclude ends the trial once no further answer could change it, and reports whether it did.
+func (u *uplink) conclude(now time.Duration) bool {
+	for i := range u.probes {
+		if each := &u.probes[i]; !each.answered {
+			each.delay = now - u.sentAt - each.trip
+		}
+	}
+	slices.SortStableFunc(u.probes, func(a, b probe) int { return cmp.Compare(a.delay, b.delay) })
+	count := 0.0
+	for _, each := range u.probes {
+		if !each.answered {
+			break
+		}
+		if count += each.weight; count >= quickest {
+			u.take(u.behind/max(each.delay, shortestBusy).Seconds(), each.delay > jitter+2*u.handing)
+			u.probes = nil
+			return true
+		}
+	}
+	return false
+}
+
+// take lowers a proven rate only at the second trial in a row that says so, since one may have met a pause. A
+// burst that has not queued loosens the limit.
+func (u *uplink) take(rate float64, hasQueued bool) {
+	u.isInDoubt, u.isRising = hasQueued && rate < u.proven/2, rate > u.proven*5/4
+	if hasQueued {
+		u.limit, u.proven = max(rate, u.proven), rate
+	} else {
+		u.limit, u.proven = min(max(rate, u.limit)*5/4, mostOffer), max(rate, u.proven)
+	}
+}

@@ -1,0 +1,85 @@
+package forward
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/p2p/wire"
+)
+
+const window = 1 << 20
+
+// An asker is an entry node with an endless queue.
+type asker struct {
+	peerset.Peer
+	isBacklog, sendsNothing bool
+	sent                    int
+}
+
+// lead plays the period before a block is due, and returns the bytes that have come by then.
+func lead(askers ...*asker) int { return leadWith(&Bank{Pace: pace.New()}, askers) }
+
+func leadWith(b *Bank, askers []*asker) (held int) {
+	defer b.OnFinal(1)
+	b.Pace.SetInterval(time.Second)
+	byPeer := map[*peerset.Peer]*asker{}
+	for i, a := range askers {
+		byPeer[&a.Peer] = a
+		b.OnDemand(&a.Peer, chain.PublicKey{byte(i)}, wire.Credit{Height: 1, Bytes: 1 << 31, Backlog: a.isBacklog}, 1)
+	}
+	vacancy := func(uint64) Vacancy { return Vacancy{Window: window, Held: held, Due: time.Second} }
+	for alarm := pace.NewAlarm(0); alarm.Now < time.Second; alarm = pace.NewAlarm(alarm.At) {
+		for _, grant := range b.Advance(1, vacancy, &alarm) {
+			if a, bytes := byPeer[grant.To], int(grant.Bytes); !a.sendsNothing {
+				a.sent, held = a.sent+bytes, held+bytes
+				b.OnForward(grant.To, grant.Backlog, bytes/100, bytes)
+			}
+		}
+	}
+	return held
+}
+
+func askers(count int, model asker) (all []*asker) {
+	for range count {
+		all = append(all, new(model))
+	}
+	return all
+}
+
+func TestALeaderLetsInAboutOneBlockHoweverManyAsk(t *testing.T) {
+	for _, count := range []int{1, 3, 150} {
+		require.InEpsilon(t, window, lead(askers(count, asker{})...), 0.25)
+	}
+}
+
+func TestEntryNodesShareABlockEvenly(t *testing.T) {
+	all := askers(4, asker{})
+	lead(all...)
+	for _, a := range all {
+		require.Equal(t, window/4, a.sent)
+	}
+}
+
+func TestThoseWhoAskAndSendNothingSoonStandLast(t *testing.T) {
+	for _, faulty := range []int{1, 4, 45} {
+		b, all := &Bank{Pace: pace.New()}, append(askers(faulty, asker{sendsNothing: true}), askers(2*faulty+1, asker{})...)
+		const turns = 100
+		held := 0
+		for range turns {
+			held += leadWith(b, all)
+		}
+		require.Greater(t, held, turns*window*4/5)
+	}
+}
+
+func TestABacklogGetsHalfOfABlockAtMostAndAnEighthAtLeast(t *testing.T) {
+	require.InEpsilon(t, window/2, lead(&asker{isBacklog: true}), 0.13)
+	backlog := &asker{isBacklog: true}
+	lead(&asker{}, backlog)
+	require.GreaterOrEqual(t, backlog.sent, window/8)
+}
