@@ -50,6 +50,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | Entry | What it decided |
 | --- | --- |
 | [block-window](block-window.md) | A block holds what a quorum has offered to finish on time |
+| [congestion-control](congestion-control.md) | Leaders grant credit for forwards, so an overloaded ledger keeps its pace and refuses the excess |
 | [bounded-recovery](bounded-recovery.md) | Dead leaders are skipped early and blocks are bounded, so a fault costs one short delay |
 | [a-regions-return](a-regions-return.md) | A backlog gets only a share of each block, behind fresh transactions |
 | [overfull-machine](overfull-machine.md) | Why 1,950 nodes on one machine collapsed: delay caused messages, which caused more delay |
