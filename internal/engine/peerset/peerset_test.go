@@ -107,8 +107,8 @@ func TestOneWhoKeepsSilentThroughASkipIsQuietUntilItSpeaks(t *testing.T) {
 	s.Add(peer.ID{2}, keyOf(2), 0).Heard(6)
 	leaver := s.Add(peer.ID{3}, keyOf(3), 0)
 	leaver.Heard(6)
-	for seat := range 4 {
-		s.Miss(seat, 5, 6)
+	for _, p := range s.All() {
+		p.Miss(5, 6)
 	}
 	s.Remove(leaver)
 	for seat, want := range []consensus.Presence{consensus.Present, consensus.Quiet, consensus.Present, consensus.Gone} {
@@ -122,8 +122,7 @@ func TestOneWhoKeepsSilentThroughASkipIsQuietUntilItSpeaks(t *testing.T) {
 func TestSlowSkipsDoNotUseUpASilentLeadersWait(t *testing.T) {
 	for certified, want := range map[time.Duration]time.Duration{1300 * time.Millisecond: time.Second, 4 * time.Second: 3600 * time.Millisecond} {
 		s, _ := newSet(t)
-		s.Add(peer.ID{1}, keyOf(1), 0)
-		s.Miss(1, time.Second, certified)
+		s.Add(peer.ID{1}, keyOf(1), 0).Miss(time.Second, certified)
 		_, since := s.Presence(1)
 		require.Equal(t, want, since)
 	}

@@ -11,19 +11,12 @@ import (
 	"harbor/internal/p2p/peer"
 )
 
-// Miss takes a validator that should have spoken to everyone since one uptime, and counts it as quiet if it has not.
-func (s *Set) Miss(seat int, since, now time.Duration) {
-	for _, p := range s.At(seat) {
-		if p.HeardAt < since && p.quietSince == 0 {
-			// Where the skips themselves were slow, its own may well be on its way.
-			p.quietSince = max(since, now-pace.LongestTrip)
-		}
+// Miss counts the peer as quiet, unless it has spoken since the uptime at which it should have.
+func (p *Peer) Miss(since, now time.Duration) {
+	if p.HeardAt < since && p.quietSince == 0 {
+		// Where the skips themselves were slow, its own may well be on its way.
+		p.quietSince = max(since, now-pace.LongestTrip)
 	}
-}
-
-// HasSpoken reports whether a seat is this node's own, or its link has brought a message since an uptime.
-func (s *Set) HasSpoken(seat int, since time.Duration) bool {
-	return seat == s.self || slices.ContainsFunc(s.At(seat), func(p *Peer) bool { return p.HeardAt >= since })
 }
 
 // Vouch takes a sign of a validator's life that another has brought.

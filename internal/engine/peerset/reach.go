@@ -63,13 +63,3 @@ func (s *Set) Offerers(seat int) []*Peer {
 	}
 	return s.At(seat)
 }
-
-func (s *Set) keepAfar() {
-	kept := map[chain.PublicKey]*Peer{}
-	for key, p := range s.afar {
-		if _, isMember := s.members.ByKey(key); isMember {
-			kept[key] = p
-		}
-	}
-	s.afar = kept
-}

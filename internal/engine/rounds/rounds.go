@@ -19,6 +19,7 @@ import (
 	"harbor/internal/engine/lead"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/part"
+	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/roundblock"
 	"harbor/internal/engine/seat"
 	"harbor/internal/engine/spread"
@@ -132,7 +133,10 @@ func (p *Planner) OnSkipped(h *height.Height, now time.Duration) {
 // their skip or the certificate. If one has skipped and was not heard, silence shows only that this node's links are bad.
 func (p *Planner) missLeaders(h *height.Height, now time.Duration) {
 	since, leaders := h.Round.FirstSkip, h.ComingLeaders()
-	isUnheard := func(seat int) bool { return h.HasSkipped(seat) && !p.Peers.HasSpoken(seat, since) }
+	hasSpoken := func(peer *peerset.Peer) bool { return peer.HeardAt >= since }
+	isUnheard := func(seat int) bool {
+		return seat != h.Self && h.HasSkipped(seat) && !slices.ContainsFunc(p.Peers.At(seat), hasSpoken)
+	}
 	if since == 0 || slices.ContainsFunc(leaders, isUnheard) {
 		return
 	}
@@ -140,7 +144,9 @@ func (p *Planner) missLeaders(h *height.Height, now time.Duration) {
 		leaders = append(leaders, h.Schedule.Leader(h.Round.Round))
 	}
 	for _, seat := range slices.DeleteFunc(leaders, h.HasSkipped) {
-		p.Peers.Miss(seat, since, now)
+		for _, peer := range p.Peers.At(seat) {
+			peer.Miss(since, now)
+		}
 	}
 }
 
