@@ -133,6 +133,7 @@ func (n *node) start() {
 		Cores: p.cores, Nonce: chain.Hash(p.id),
 		OnFinal: p.onFinal, OnTurn: func() {}, OnCaughtUp: func() {}, Work: &p.meter.work,
 	}
+	p.keepStateInPages(&config)
 	if v := n.validator; v != nil {
 		config.KeepBlocks = v.keepBlocks
 		config.OnTurn = func() { w.after(time.Millisecond, func() { w.relayFor(v) }) }

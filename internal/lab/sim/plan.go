@@ -9,6 +9,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/state"
 )
 
 // ownStake is what every validator bonds itself, and never takes back.
@@ -26,6 +27,8 @@ type plan struct {
 	follower bool
 	// senders are funded beside the usual users.
 	senders []string
+	// paging, if set, keeps every state in pages within those limits.
+	paging *state.Limits
 	// ballast is how many idle accounts each consumer has, to make its snapshots large.
 	ballast int
 	// latency is the longest that a message takes between two validators in fair weather.
