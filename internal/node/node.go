@@ -189,7 +189,7 @@ func (n *Node) startEngine() (err error) {
 	n.timer = time.AfterFunc(0, func() { n.jobs.follow(func() { n.engine.Tick() }) })
 	// The mesh starts last, so that peers do not count on a node that is still loading its state.
 	network := &lateMesh{}
-	large := largestate.In(n.dir, n.stop)
+	large := largestate.In(n.dir, n.config.Log, n.stop)
 	opened, err := engine.Open(engine.Config{
 		Large: large, FirstState: func() (*state.Tree, error) { return disk.Read(n.config.FirstState, large.LoadFirst) },
 		Genesis: n.config.Genesis, Rules: n.rules, Signer: n.signer, Nonce: drawNonce(),

@@ -133,18 +133,19 @@ func TestAPowerCutOrAFullDiskAtAnyStepOfTheMoveToPagesLosesNothing(t *testing.T)
 	restart(t, old, false, 0).runTo(4)
 	for cause, spoil := range map[error]func(*memdisk.Disk, int){
 		memdisk.ErrFailed: (*memdisk.Disk).FailAfter,
-		syscall.ENOSPC:    func(fs *memdisk.Disk, step int) { fs.SetCapacity(fs.Used() + 5000*int64(step)) },
+		// A full disk must not fail the start, which may be about to prune.
+		nil: func(fs *memdisk.Disk, step int) { fs.SetCapacity(fs.Used() + 5000*int64(step)) },
 	} {
 		for step := 0; ; step++ {
 			fs := old.Clone()
 			spoil(fs, step)
-			_, err := startSoloist(t, fs, true)
+			first, err := startSoloist(t, fs, true)
 			fs.SetCapacity(0)
 			fs.Crash(rand.New(rand.NewPCG(uint64(step), 0)))
 			s := restart(t, fs, true, 4)
 			require.Equal(t, []uint64{4, 2}, s.Snapshots.Heights())
 			require.Len(t, pagedFiles(fs), 3, "the first try has left files behind")
-			if s.runTo(6); err == nil {
+			if s.runTo(6); err == nil && first.machine.State().IsOnDisk() {
 				require.Greater(t, step, 8)
 				break
 			}

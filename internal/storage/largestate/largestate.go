@@ -5,9 +5,11 @@
 package largestate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 
 	"harbor/internal/storage/disk"
@@ -31,12 +33,13 @@ type Folder struct {
 	Limits    state.Limits
 	// OnFailure, if set, hears of each failed read of a state in use, on the reader's goroutine.
 	OnFailure func(error)
+	Log       *slog.Logger
 }
 
 // In returns a real node's Folder. A state goes to disk at about the size at which it would outgrow the cache,
 // which is three million balances. See journal/paged-state.md.
-func In(fs disk.FS, onFailure func(error)) Folder {
-	return Folder{FS: fs, FromBytes: 96 << 20, Limits: state.Limits{CacheBytes: 256 << 20, DeltaBytes: 128 << 20}, OnFailure: onFailure}
+func In(fs disk.FS, log *slog.Logger, onFailure func(error)) Folder {
+	return Folder{FS: fs, Log: log, FromBytes: 96 << 20, Limits: state.Limits{CacheBytes: 256 << 20, DeltaBytes: 128 << 20}, OnFailure: onFailure}
 }
 
 // Takes reports whether a state belongs on disk, by the size of its snapshot.
@@ -60,7 +63,14 @@ func (f Folder) load(file *snapshot.File, note []byte) (*state.Tree, error) {
 	}
 	pages := f.Begin(note)
 	defer pages.Abandon()
-	return file.LoadInto(pages)
+	tree, err := file.LoadInto(pages)
+	if disk.IsFull(err) {
+		// The node must start if it is to prune, and it has most likely run in memory until now.
+		cmp.Or(f.Log, slog.New(slog.DiscardHandler)).Warn("the disk has no room for the state's pages, so the whole state stays in memory until the next start",
+			"needs_mib", file.RoughBytes()>>20)
+		return file.Load()
+	}
+	return tree, err
 }
 
 // An Import is a snapshot.Sink that writes to the folder.
