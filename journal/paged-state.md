@@ -83,8 +83,12 @@ A million accounts in memory cost what they did. These are medians of three, wit
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 1 | Zipf | 480 | 12 | 5.6 | 117 | 221 | 308 |
 | 100 | Zipf | 400 | 194 | 79 | 3,207 | 101 | 596 |
+| 100 | Zipf | 5,000 | 238 | 118 | 3,287 | 322 | 797 |
 
-Importing 100 million took 24 s and 64 MiB, and made 3.2 GB of files. Opening them took 0.1 s.
+Only the run of 5,000 blocks filled the deltas' budget, and it shared its cores with other work. Its writes come to 28 GB a day, and snapshots would add 15.
+**Its 797 MiB are the state alone, so the aim of 768 for a whole node is missed.** Without pauses between blocks, its cache stood at 314 MiB and not 256.
+
+Importing 100 million took 24 s and 64 MiB, and made 3.2 GB of files. Opening them took 0.1 s, and 1.3 s after the long run.
 
 Real node processes ran with a million accounts in use. A temporary patch added idle ones, so **their traffic is kinder than Zipf over all accounts**, and the system's cache was on.
 
@@ -121,9 +125,9 @@ deleting after a doubtful rename, closing files under a pin, forgetting written 
 
 ## What is left
 
-The aims of 0.15 cores with traffic over all accounts, and of 3 minutes after a wipe, are missed. In order:
+The aims of 768 MiB and 0.15 cores with traffic over all accounts, and of 3 minutes after a wipe, are missed. In order:
 
-1. **Cheaper reads.** Submit each batch with `io_submit` and `O_DIRECT`, which took the prototype from 56 µs an update to 35. Make deltas by key, so that a checkpoint reads nothing. Batch admission's reads too.
+1. **Cheaper reads.** Submit each batch with `io_submit` and `O_DIRECT`, which took the prototype from 56 µs an update to 35. Make deltas by key, so that a checkpoint reads nothing. Batch admission's reads too. Take the cache and the deltas out of Go's heap, whose headroom adds a quarter to both.
 2. **Charge for cold reads** under new rules, as work for each distinct key. Until then a block of reads without hints can take a minute and overfill the cache.
 3. **Serve sync from checkpoints.** At 100 million, a wiped node may have to run 19,200 blocks after its snapshot. `Checkpoint.Saved` already holds a checkpoint's files at no cost. But today's manifest needs a pass over the whole state, so a new one should cut at page boundaries.
 4. **Repair one page from peers,** as the proof of its span, in place of rebuilding all of them. Snapshots can then go, and small states can use checkpoints too.
