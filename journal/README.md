@@ -55,6 +55,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [a-regions-return](a-regions-return.md) | A backlog gets only a share of each block, behind fresh transactions |
 | [overfull-machine](overfull-machine.md) | Why 1,950 nodes on one machine collapsed: delay caused messages, which caused more delay |
 | [skip-storms](skip-storms.md) | A node whose own timers run late waits longer before it skips |
+| [bounded-control-traffic](bounded-control-traffic.md) | The coming leaders collect skips, and a validator that waits sends to only a few peers |
 | [old-stalls-retried](old-stalls-retried.md) | Two kinds of stall, tried again on real processes |
 
 ### Floods and budgets
@@ -128,6 +129,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [state-tree](state-tree.md) | The state is a crit-bit trie |
 | [flat-state](flat-state.md) | A block copies the trie's paths in batches, so readers need no lock |
 | [state-on-disk](state-on-disk.md) | A node saves snapshots and replays blocks, and does not write its state at every block |
+| [paged-state](paged-state.md) | A large state lies on disk in pages, with the trie as its cache |
 | [block-log](block-log.md) | Blocks lie in plain files of 512 heights each |
 | [written-once](written-once.md) | A block is written once, at its vote, and pruning keeps certificates until the horizon |
 | [failed-flush](failed-flush.md) | Every start writes its open files again, since a failed flush leaves no sign |

@@ -3,7 +3,7 @@
 ## The problem
 
 Harbor answered lateness with more work. Offered ten times what fitted, 15 simulated validators made 0.15 blocks a second
-[on full machines](bug-known-01-full-machines-collapse.md) and 0.10 [on full links](bug-known-08-full-links-collapse.md). A study with a prototype found four loops:
+[on full machines](bug-known-01-full-machines-collapse.md) and 0.10 [on full links](bug-known-08-full-links-collapse.md). Trials with a prototype found four loops:
 
 1. Every entry node could forward several times a block's spare room. One run forwarded 70 MB to save 1.4.
 2. The window assumed capacity: 1.25 MiB a second of any share of the cores, and 640 KiB of any link.
@@ -63,7 +63,7 @@ Capacity is the most that the old code sustained at a block a second, or the new
 | 15 on uplinks of 8 Mbit/s | 12,000 | 0.10 | 276 | 1.00 | 2,528 | 2,630 |
 | The same | 8,000 | | | 1.00 | 2,632 | 2,630 |
 | 15 on 8 Mbit/s both ways | 12,000 | 0.15 | 343 | 1.00 | 2,143 | 2,140 |
-| 150 on 0.12 core | 10,000 | 0.04, in the study | 47 | 1.00 | 1,196 | Not measured |
+| 150 on 0.12 core | 10,000 | 0.04, in those trials | 47 | 1.00 | 1,196 | Not measured |
 | 150 on uplinks of 30 Mbit/s | 60,000 | | | 1.00 | 5,490 | Not measured |
 
 Among 150, a slightly earlier build gave 0.83 and 0.88 blocks a second, so single runs there vary. Without the cure of the fourth loop, those machines stayed at 0.25 to 0.40.
@@ -81,7 +81,7 @@ These ran on builds from the middle of the work, to see that no constant fits on
 | 15 on 8 Mbit/s, blocks of 250 ms | 12,000 | 2.80 | 992 | 1,044 at 2.4 blocks |
 | 15 on 0.5 core, blocks of 250 ms | 30,000 | 2.85 | 3,393 | 4,464 at 2.2 blocks |
 
-Real processes, on four cores of a busy machine, made 1.02 blocks and saved 2,684 a second with 16 validators on 8 Mbit/s. The study had 0.12 and 216 for the old code.
+Real processes, on four cores of a busy machine, made 1.02 blocks and saved 2,684 a second with 16 validators on 8 Mbit/s. In earlier trials the old code made 0.12 and saved 216.
 With 24 validators on 0.12 core each they made 0.96 and saved 2,762.
 
 | Simulated p99, ms | Seeds | Before | After |
