@@ -81,7 +81,11 @@ A million accounts in memory cost what they did. These are medians of three, wit
 
 | Million accounts | Traffic | Blocks | Processor, ms a block | Median block, ms | Reads a block | KB written a block | Peak MiB |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 | Zipf | 480 | 12 | 5.6 | 117 | 221 | 308 |
+| 1 | Zipf | 480 | 10 | 5.7 | 117 | 223 | 288 |
+| 1 | Uniform | 480 | 19 | 10 | 108 | 207 | 428 |
+| 10 | Zipf | 600 | 58 | 51 | 1,865 | 73 | 484 |
+| 10 | Uniform | 400 | 167 | 126 | 6,964 | 189 | 512 |
+| 100 | Uniform | 400 | 643 | 293 | 10,175 | 522 | 592 |
 | 100 | Zipf | 400 | 194 | 79 | 3,207 | 101 | 596 |
 | 100 | Zipf | 5,000 | 238 | 118 | 3,287 | 322 | 797 |
 
@@ -130,5 +134,5 @@ The aims of 768 MiB and 0.15 cores with traffic over all accounts, and of 3 minu
 1. **Cheaper reads.** Submit each batch with `io_submit` and `O_DIRECT`, which took the prototype from 56 µs an update to 35. Make deltas by key, so that a checkpoint reads nothing. Batch admission's reads too. Take the cache and the deltas out of Go's heap, whose headroom adds a quarter to both.
 2. **Charge for cold reads** under new rules, as work for each distinct key. Until then a block of reads without hints can take a minute and overfill the cache.
 3. **Serve sync from checkpoints.** At 100 million, a wiped node may have to run 19,200 blocks after its snapshot. `Checkpoint.Saved` already holds a checkpoint's files at no cost. But today's manifest needs a pass over the whole state, so a new one should cut at page boundaries.
-4. **Repair one page from peers,** as the proof of its span, in place of rebuilding all of them. Snapshots can then go, and small states can use checkpoints too.
+4. **Repair one page from peers,** as the proof of its span, in place of rebuilding all of them. Today a scrape of the metrics that meets the damage first ends the process with a panic, and not with a message. Snapshots can then go, and small states can use checkpoints too.
 5. **Stream the rest:** making a first state, export, takeover, the audit and `--index`. `Importer` and `Spans` are the two ends. Then lift the limits on first states and on `devnet up --accounts`, and measure real nodes with traffic over all accounts.
