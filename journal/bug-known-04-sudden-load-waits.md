@@ -1,7 +1,5 @@
 # A sudden load on one core breaks the bound on waits
 
-**Closed:** neither test shows it since [control traffic is bounded](bounded-control-traffic.md). The causes below were not traced further.
-
 **Open.** It was known from [the random exam](random-exam.md#what-is-left), where about one seed in a hundred breaks Waits. This is the trace of seed 105, and other seeds have other causes.
 
 **How it shows.** In `harbor-lab sim exam --random --seed 105`, 10 of one region's 319 transactions of the probe were late. One waited 3,024 ms, and may wait 2,378. An earlier build gave 2,931.
@@ -31,4 +29,7 @@ An independent tester (a model) then showed that the causes probably differ. The
 
 Seed 105 needs a rare order of events, so its holding under a change proves no cure.
 
-**Tests.** Both are expected to fail: `TestASuddenLoadOnOneCoreKeepsWaits` plays seed 105, and `TestFrozenLeadersInASuddenLoadKeepWaits` the second case.
+**Since then.** Both cases have held since [control traffic is bounded](bounded-control-traffic.md), and so did 60 fresh exams. The bug was briefly taken for cured. But seed 30113 breaks the bound in its probe too:
+8 of 310 transactions were late, and one waited 3,022 ms against 2,303, with no faulty turn. It has not been traced.
+
+**Tests.** `TestTheProbeOfARandomExamKeepsWaits` plays that seed, and is expected to fail. `TestASuddenLoadOnOneCoreKeepsWaits` and `TestFrozenLeadersInASuddenLoadKeepWaits` keep the two earlier cases.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/internal/knownbug"
 	"harbor/internal/lab/schedule"
 )
 
@@ -40,21 +41,28 @@ func lostPace(t *testing.T) func(Exam) string {
 	}
 }
 
-// This seed once broke the bound, with its faults and without them.
-func TestASuddenLoadOnOneCoreKeepsWaits(t *testing.T) {
+// breachOfSeed plays a random exam without its faults, and then with them.
+func breachOfSeed(t *testing.T, seed uint64) (broken string) {
 	if testing.Short() {
 		t.Skip("the seed takes several seconds")
 	}
 	t.Parallel()
-	x := DrawExam(105)
+	x := DrawExam(seed)
 	require.NoError(t, x.Settle())
-	broken := ""
 	for _, faults := range []*schedule.Schedule{must(schedule.Parse("phase faults 40s")), x.Schedule} {
 		if broken == "" {
 			broken = x.sit(t, x.withEnding(faults, settleSpan)).waits(new(Verdict))
 		}
 	}
-	require.Empty(t, broken)
+	return broken
+}
+
+func TestASuddenLoadOnOneCoreKeepsWaits(t *testing.T) { require.Empty(t, breachOfSeed(t, 105)) }
+
+// A change to the engine may hide it, which proves no cure.
+func TestTheProbeOfARandomExamKeepsWaits(t *testing.T) {
+	broken := breachOfSeed(t, 30113)
+	knownbug.Expect(t, "known-04-sudden-load-waits", func(t require.TestingT) { require.Empty(t, broken) })
 }
 
 func TestFrozenLeadersInASuddenLoadKeepWaits(t *testing.T) {
