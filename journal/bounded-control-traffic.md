@@ -64,6 +64,11 @@ Among 150, with one seed each and before the last change to searches, the p99 wa
 Ten real validators, five of them on 0.3.0, kept a block a second and saved every payment while three were frozen. So did they after the upgrade, and while half of one node's connections
 dropped all packets. That node rode for three rounds.
 
+## The bound
+
+`TestNoFaultMakesEveryoneTalkToEveryone` runs 50 validators with even stake. With `-census 150` a node sent 11 control messages a second through freezes and restarts, 16 in a stall and 30 through cuts, besides echoes.
+At that size the case of cuts fails: the median node sent 101 in its worst second, and may send 100. In an earlier count, most were skips being carried. The test leaves out each link's first second.
+
 ## What went wrong
 
 - **Collecting costs a crossing for each further dead leader.** Three frozen leaders went from 2,308 to 2,421 ms. But the wait for a silent leader allowed a whole round trip, where its skip needs one crossing. Halving that won the time back.
