@@ -81,8 +81,14 @@ These ran on builds from the middle of the work, to see that no constant fits on
 | 15 on 8 Mbit/s, blocks of 250 ms | 12,000 | 2.80 | 992 | 1,044 at 2.4 blocks |
 | 15 on 0.5 core, blocks of 250 ms | 30,000 | 2.85 | 3,393 | 4,464 at 2.2 blocks |
 
-Real processes, on four cores of a busy machine, made 1.02 blocks and saved 2,684 a second with 16 validators on 8 Mbit/s. In earlier trials the old code made 0.12 and saved 216.
-With 24 validators on 0.12 core each they made 0.96 and saved 2,762.
+Real processes ran once each, on a busy machine. "Before" was measured with the prototype, on another day.
+
+| Real processes | Offered | Before: blocks a second | Saved a second | After: blocks a second | Saved a second |
+| --- | --- | --- | --- | --- | --- |
+| 16 validators on 8 Mbit/s | 13,000 | 0.12 | 216 | 1.02 | 2,572 |
+| 30 validators on 0.12 core | 16,000 | 0.55 | 863 | 0.97 | 3,750 |
+
+The second row also gains from [faster hashing](hashing-on-intel.md).
 
 | Simulated p99, ms | Seeds | Before | After |
 | --- | --- | --- | --- |
