@@ -140,3 +140,30 @@ Three messages came: `Demand`, `Credit` and `Probe`.
 
 **The durations did not fall.** One timer went, the wait before a choke. One came, the step at which a leader grants. One named duration came, `jitter`, and about ten spans that are fractions of the period or of `LongestTrip`.
 The old code had no controller, so there was little for this one to replace. The code grew by about 820 lines.
+
+## A backlog in the least block
+
+With the floors gone, an exam of four validators on 1 Mbit/s broke the simulator's check of fair turns: 21 blocks "with room" passed an accepted transaction by. The check took any block under 64 KiB to have room,
+which was the old floor. So the first guess was that only the check was out of date. It now also asks whether the uplink could send that block three times, which changes nothing from 2 Mbit a block upward.
+
+That guess was half wrong: all of 24 seeds still failed. The least window is 32 KiB, a backlog could fill half of it, and the exam's transactions weigh 14 KB. So each block held one, where the link carries two.
+A backlog may now fill at least 32 KiB, which doubles what that ledger saves. Windows of 64 KiB and more are as before.
+
+The entry nodes still accept about 70 blocks' worth there, in the first seconds, before any uplink has been measured.
+
+## Timed in turn with 0.3.0
+
+Three runs each, in turn, on a 32-core AMD EPYC (family 25, model 1), at `bafcb512`, which also has [bounded control traffic](bounded-control-traffic.md) and the signer. The four cases ran at once, on separate cores.
+[Performance](../docs/performance.md#overload) has the set-up.
+
+| Case | 0.3.0: blocks/s | tx/s | Now: blocks/s | tx/s |
+| --- | --- | --- | --- | --- |
+| Full links | 0.08, 0.08, 0.12 | 227, 155, 216 | 0.99, 1.00, 1.00 | 2,535, 2,626, 2,607 |
+| Full machines | 0.76, 0.90, 0.92 | 1,384, 2,751, 2,685 | 0.97, 0.98, 0.99 | 2,122, 2,331, 2,620 |
+| A busy host, with a blackout of a second | 0.98, 0.83, 0.92 | | 0.98, 1.00, and one without a figure | |
+| A busy host, where a fifth restart | 0.65, 0.52, 0.54 | | 0.80, 0.78, 0.70 | |
+
+- On full machines the pace is steadier, but the median run saves 87% of what 0.3.0's does.
+- The run without a figure printed 0.00 blocks a second beside a longest gap of 2 s. Those contradict each other, so a garbled sample of the metrics is likely. Its samples were not kept.
+- **The busy hosts are not equal.** Each gets four thirds of its own calm work, and that work has grown from 3.3-3.7 to 3.9-4.2 cores for 300 nodes. So the new code had about a fifth more processor time.
+  The signer accounts for part of it: a supervisor with two ledgers went from 0.004 to 0.010 cores. Idle blocks have become dearer, and are yet to be made cheap.

@@ -7,6 +7,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/consensus/schedule"
+	"harbor/internal/engine/flow"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/wire"
@@ -170,7 +171,8 @@ func (b *Bank) grant(grants []Grant, height uint64, v Vacancy, now time.Duration
 		}
 	}
 	grants, given := share(grants, fresh, open-taken, v.Window/4, now)
-	grants, _ = share(grants, backlog, max(open/2-taken-given, open/8-byBacklog), v.Window/16, now)
+	level := max(open/2, flow.BacklogBytes(v.Window)-(v.Window-open))
+	grants, _ = share(grants, backlog, max(level-taken-given, open/8-byBacklog), v.Window/16, now)
 	return grants
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/flow"
 	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/spread"
@@ -200,7 +201,7 @@ func (l *Leader) accrue(m Moment, now time.Duration) {
 		l.room, l.roomAt = l.room+int(time.Duration(m.Window)*(until-l.roomAt)/span), until
 	}
 	l.window, l.part = m.Window, min(max(m.Part, smallestPart), largestPart)
-	l.lowWater = int(time.Duration(m.Window/2) * max(period-max(m.Due-m.Delay-now, 0), 0) / period)
+	l.lowWater = int(time.Duration(flow.BacklogBytes(m.Window)) * max(period-max(m.Due-m.Delay-now, 0), 0) / period)
 	l.room = max(min(l.room, most, l.window-l.bytes), 0)
 }
 
