@@ -165,7 +165,7 @@ func describeEnding(w io.Writer, id chain.LedgerID, e *provider.Ending) {
 	if !e.Awaited {
 		return
 	}
-	console.Row(w, "Ended", fmt.Sprintf("not decided: too few validators have closed it. If the others cannot start their nodes, vote with `harbor consumer end %d`", id))
+	console.Row(w, "Ended", fmt.Sprintf("not decided: too little stake stands behind its closings. If no more validators can close it, vote with `harbor consumer end %d`", id))
 	closers := map[uint64][]string{}
 	for _, closer := range e.Closers {
 		closers[closer.Height] = append(closers[closer.Height], closer.Validator)
