@@ -301,7 +301,8 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The READM
 - **Which blocks a takeover kept or undid:**
   [history-lists-undone](bug-history-lists-undone.md), [history-lists-what-was-undone-meanwhile](bug-history-lists-what-was-undone-meanwhile.md), [known-30-events-emit-undone-blocks](bug-known-30-events-emit-undone-blocks.md),
   [minority-down-undone-says-succeeded](bug-minority-down-undone-says-succeeded.md), [slow-clock-frozen-node-hides-end](bug-slow-clock-frozen-node-hides-end.md), [slow-clock-undone-says-succeeded](bug-slow-clock-undone-says-succeeded.md),
-  [slow-holder-outrun](bug-slow-holder-outrun.md), [ts-frozen-first-provider](bug-ts-frozen-first-provider.md), [ts-lineage-on-one-nodes-word](bug-ts-lineage-on-one-nodes-word.md),
+  [slow-holder-outrun](bug-slow-holder-outrun.md), [ts-calls-undone-payment-expired](bug-ts-calls-undone-payment-expired.md),
+  [ts-frozen-first-provider](bug-ts-frozen-first-provider.md), [ts-lineage-on-one-nodes-word](bug-ts-lineage-on-one-nodes-word.md),
   [ts-undone-succeeds-one-provider-node-frozen](bug-ts-undone-succeeds-one-provider-node-frozen.md), [ts-verifies-undone-receipt](bug-ts-verifies-undone-receipt.md), [undone-payment-says-succeeded](bug-undone-payment-says-succeeded.md)
 - **Names and ports that passed to another ledger:**
   [first-header-counts-as-growth](bug-first-header-counts-as-growth.md), [follow-never-finds-successor](bug-follow-never-finds-successor.md), [glance-at-reused-port](bug-glance-at-reused-port.md),

@@ -173,6 +173,24 @@ test("a payment past the end is undone, whatever the clock shows, and with or wi
   }
 });
 
+test("a payment past the end is undone also if the first node that is asked is down", {
+  todo: "journal/bug-ts-calls-undone-payment-expired.md",
+}, async (t) => {
+  const { height } = await send(saved);
+  const { readOnce } = Provider.prototype;
+  const ended = { end: { height: height - 1 } };
+  t.mock.method(Provider.prototype, "record", async () => ({ state: "retired", ...ended }));
+  t.mock.method(Provider.prototype, "readOnce", async function (this: Provider, ...asked: Parameters<typeof readOnce>) {
+    const read = await readOnce.apply(this, asked);
+    return { ...read, record: { ...read.record, ...ended } };
+  });
+  let offers = 0;
+  const firstIsDown: typeof fetch = (url, init) =>
+    String(url).endsWith("/Watch") && offers++ === 0 ? Promise.reject(new Error("down")) : fetch(url, init);
+  const tessel = await new Client(profile, { fetch: firstIsDown }).ledger(2);
+  await assert.rejects(tessel.send(parseTransaction(saved.network, saved.bytes.slice())), { name: "UndoneError" });
+});
+
 test("a follower by id reads a retired ledger whose name has passed to a stranger, and one by name is told", async () => {
   const client = new Client(JSON.parse(devnet.read("profile.json")));
   const byName = await client.ledger("quill");
