@@ -92,3 +92,7 @@ At that size the case of cuts fails: the median node sent 101 in its worst secon
 The product gained about 320 lines, and no message. Three timed triggers went: the inquiry after each skip, the poll after giving up a round, and the search for a late leader in a calm round 0.
 So did one duration, the allowance for a part that overtakes the greeting, and the constants `pollSteps` and `lockHolders`. Three durations came: `AckDelay`, the wait before the path is tested, and the gap between looks at it.
 So the number of durations did not fall.
+
+## Slower than 0.3.0 under two faults at once
+
+On real processes, with 30% of the power dark and one-way cuts among the rest, the longest gaps were 4.2 to 5.1 s, against 1.9 to 2.1 s on 0.3.0. That is three runs, one of them after the last change to seeks. The cause is not traced.

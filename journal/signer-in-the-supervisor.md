@@ -103,3 +103,16 @@ Links have one already. Each process draws a TLS key, and the signer vouches for
 
 For a block's parts it would save a leader a few calls of 22 µs. But parts pass through helpers, so each would have to carry the voucher, and four kinds of message would need a second form while 0.3 is a peer.
 It becomes worth that when a signer is milliseconds away.
+
+## Timed in turn with 0.3.0
+
+    WARM_UP=25 scripts/three-regions.sh bin 150 uneven 2000 30
+
+Three runs each on a 32-core AMD EPYC (family 25, model 1). `69a2e143` has the signer, the split engine and proofs of standing, but no congestion control. Every transaction was saved, and the audits passed.
+
+| | p99, ms | Cores a validator | Of those, the supervisor |
+| --- | --- | --- | --- |
+| 0.3.0 | 1,375, 1,383, 1,303 | 0.085, 0.077, 0.076 | 0.004 |
+| `69a2e143` | 1,367, 1,391, 1,407 | 0.085, 0.082, 0.086 | 0.010 |
+
+An earlier attempt showed nothing: other tenants took up to half of the host's time, and two runs of each release gave no report.
