@@ -2793,12 +2793,16 @@ type QueryResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	AnswerJson string                 `protobuf:"bytes,1,opt,name=answer_json,json=answerJson,proto3" json:"answer_json,omitempty"`
 	// In place of an answer: a code such as not_found, and its explanation. The proof covers it too.
-	Failure       string           `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
-	Detail        string           `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
-	Height        uint64           `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
-	TimeMs        uint64           `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Proof         []byte           `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
-	Block         *CertifiedHeader `protobuf:"bytes,7,opt,name=block,proto3" json:"block,omitempty"`
+	Failure string           `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	Detail  string           `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	Height  uint64           `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	TimeMs  uint64           `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Proof   []byte           `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	Block   *CertifiedHeader `protobuf:"bytes,7,opt,name=block,proto3" json:"block,omitempty"`
+	// On a consumer, when the block's lease ends, and what the node's clock shows. Once a lease has ended, a vote may
+	// have undone the block, and only the provider can tell. The proof covers the lease.
+	LeaseEndMs    uint64 `protobuf:"varint,8,opt,name=lease_end_ms,json=leaseEndMs,proto3" json:"lease_end_ms,omitempty"`
+	NodeTimeMs    uint64 `protobuf:"varint,9,opt,name=node_time_ms,json=nodeTimeMs,proto3" json:"node_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2880,6 +2884,20 @@ func (x *QueryResponse) GetBlock() *CertifiedHeader {
 		return x.Block
 	}
 	return nil
+}
+
+func (x *QueryResponse) GetLeaseEndMs() uint64 {
+	if x != nil {
+		return x.LeaseEndMs
+	}
+	return 0
+}
+
+func (x *QueryResponse) GetNodeTimeMs() uint64 {
+	if x != nil {
+		return x.NodeTimeMs
+	}
+	return 0
 }
 
 // A place in the stream of events: after every earlier block, and after the first `index` events
@@ -4524,7 +4542,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"min_height\x18\x03 \x01(\x04R\tminHeight\x12\x14\n" +
 	"\x05prove\x18\x04 \x01(\bR\x05prove\x12!\n" +
-	"\fknown_height\x18\x05 \x01(\x04R\vknownHeight\"\xdb\x01\n" +
+	"\fknown_height\x18\x05 \x01(\x04R\vknownHeight\"\x9f\x02\n" +
 	"\rQueryResponse\x12\x1f\n" +
 	"\vanswer_json\x18\x01 \x01(\tR\n" +
 	"answerJson\x12\x18\n" +
@@ -4533,7 +4551,11 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x12\x14\n" +
 	"\x05proof\x18\x06 \x01(\fR\x05proof\x120\n" +
-	"\x05block\x18\a \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\"t\n" +
+	"\x05block\x18\a \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\x12 \n" +
+	"\flease_end_ms\x18\b \x01(\x04R\n" +
+	"leaseEndMs\x12 \n" +
+	"\fnode_time_ms\x18\t \x01(\x04R\n" +
+	"nodeTimeMs\"t\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1b\n" +

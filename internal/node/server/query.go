@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -47,9 +48,10 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 		moment := head.Moment()
 		// Reading the rules and the terms puts them in the proof, where the client finds them.
 		moment.Rules = app.RulesOf(reader)
-		// The lease comes with the terms, and a client that wants it asks for the supply.
-		if isConsumersOwn || query == app.AnyQuery(app.Supply) && head.Domain.Ledger != chain.ProviderID {
+		// The lease comes with the terms.
+		if head.Domain.Ledger != chain.ProviderID {
 			consumer.TermsOf(reader, moment.Rules)
+			response.LeaseEndMs, response.NodeTimeMs = uint64(head.LeaseEnd), uint64(chain.TimeOf(time.Now()))
 		}
 		if err := s.answer(query, request, reader, moment, response); err != nil {
 			return err
