@@ -18,9 +18,9 @@ type StateTerms struct {
 const (
 	// DefaultStateLimitMiB has room for ten million balances.
 	DefaultStateLimitMiB = 1024
-	// MaxStateLimitMiB is the highest limit under StrictRules. A state of that size fits a node's tree and a
-	// snapshot, whatever its keys.
-	MaxStateLimitMiB = 8192
+	// MaxStateLimitMiB is the highest limit under the newest rules. It has room for 360 million balances, and a state
+	// of that size fits a snapshot whatever its keys.
+	MaxStateLimitMiB = 32 << 10
 	// PricedBytes is how much growth costs one StateTerms.Price.
 	PricedBytes = 1024
 	// MaxStatePrice keeps the cost of any transaction's growth within an amount.
@@ -35,10 +35,21 @@ func (s StateTerms) Check() error {
 	return nil
 }
 
-// CheckLimit refuses a limit that no launch or vote may ask for under StrictRules.
-func (s StateTerms) CheckLimit() error {
-	if s.LimitMiB > MaxStateLimitMiB {
-		return fmt.Errorf("the limit of state is at most %d MiB, not %d, since a larger state may not fit a snapshot", MaxStateLimitMiB, s.LimitMiB)
+// HighestStateLimitMiB returns what a version of the rules allows.
+func HighestStateLimitMiB(rules uint32) uint32 {
+	switch {
+	case rules < StrictRules:
+		return math.MaxUint32
+	case rules < ProvenRules:
+		return 8 << 10
+	}
+	return MaxStateLimitMiB
+}
+
+// CheckLimit refuses a limit that no launch or vote may ask for under a version of the rules.
+func (s StateTerms) CheckLimit(rules uint32) error {
+	if highest := HighestStateLimitMiB(rules); s.LimitMiB > highest {
+		return fmt.Errorf("the limit of state is at most %d MiB, not %d, since a larger state may not fit a snapshot", highest, s.LimitMiB)
 	}
 	return nil
 }

@@ -55,10 +55,11 @@ func (r Room) after(growth int64, terms chain.StateTerms) Room {
 	return r
 }
 
-// within holds a limit from before StrictRules, or one that is twice a large first state, to what those rules allow.
+// within holds a limit from before StrictRules, or one that is twice a large first state, to what the rules allow.
 func (r Room) within(rules uint32) Room {
 	if rules >= chain.StrictRules {
-		r.Terms.LimitMiB, r.DefaultLimit = min(r.Terms.LimitMiB, chain.MaxStateLimitMiB), min(r.DefaultLimit, chain.MaxStateLimitMiB<<20)
+		highest := chain.HighestStateLimitMiB(rules)
+		r.Terms.LimitMiB, r.DefaultLimit = min(r.Terms.LimitMiB, highest), min(r.DefaultLimit, uint64(highest)<<20)
 	}
 	return r
 }

@@ -84,7 +84,7 @@ func (n NewLedger) propose(c *app.Context, launcher chain.Address) (*ledgers.Rec
 }
 
 func checkStateLimit(c *app.Context, terms chain.StateTerms) error {
-	if err := terms.CheckLimit(); err != nil && c.Rules >= chain.StrictRules {
+	if err := terms.CheckLimit(c.Rules); err != nil {
 		return app.ErrInvalid.Because("%v", err)
 	}
 	return nil

@@ -29,8 +29,13 @@ func TestALargerLimitFromEarlierRulesIsLoweredAtTheMove(t *testing.T) {
 	require.EqualValues(t, 20000<<20, w.Provider.Head().Room.Limit())
 	w.Provider.MoveTo = chain.StrictRules
 	w.follow()
-	require.EqualValues(t, chain.MaxStateLimitMiB<<20, w.Provider.Head().Room.Limit())
+	require.EqualValues(t, 8<<30, w.Provider.Head().Room.Limit())
 	w.Provider.Restart()
 	w.follow()
-	require.EqualValues(t, chain.MaxStateLimitMiB<<20, w.Provider.Head().Room.Limit())
+	require.EqualValues(t, 8<<30, w.Provider.Head().Room.Limit())
+	w.requireFails(app.ErrInvalid, "v0", provider.Vote.With(provider.Ballot{Validator: "v0", Motion: limitOf(1, "8193")}))
+
+	w.Provider.MoveTo = chain.ProvenRules
+	w.follow()
+	require.EqualValues(t, 20000<<20, w.Provider.Head().Room.Limit(), "the newer rules allow what was voted for")
 }

@@ -20,9 +20,9 @@ import (
 // The limits of a snapshot.
 const (
 	// MaxManifestBytes has room for the most cuts with the longest keys.
-	MaxManifestBytes = 13 << 20
-	// MaxFileBytes is what the most chunks hold. The largest state that a limit allows takes less, whatever its keys.
-	MaxFileBytes  = 16 << 30
+	MaxManifestBytes = 39 << 20
+	// MaxFileBytes is more than the largest state that a limit allows can take, whatever its keys.
+	MaxFileBytes  = 64 << 30
 	MaxChunkBytes = 2 << 20
 	MaxNoteBytes  = 1 << 20
 	// chunkBytes is the size at which a chunk ends, give or take its last entry.
@@ -51,14 +51,14 @@ const (
 type footer struct {
 	Root       chain.Hash
 	Note       []byte   `max:"1048576"`
-	Manifest   []byte   `max:"13631488"`
-	ChunkSizes []uint32 `max:"65537"`
+	Manifest   []byte   `max:"40894464"`
+	ChunkSizes []uint32 `max:"196609"`
 }
 
 // A manifest holds the first key of every chunk but the first.
 type manifest struct {
 	Version uint8
-	Cuts    [][]byte `max:"65536"`
+	Cuts    [][]byte `max:"196608"`
 }
 
 func decodeManifest(raw []byte) (*manifest, error) {

@@ -13,7 +13,7 @@ import (
 	"harbor/internal/storage/state"
 )
 
-const mostChunks = 65537
+const mostChunks = 196609
 
 func withLongestKeys(entries int) *state.Version {
 	tree := state.New()
