@@ -41,11 +41,15 @@ func (s service) judge(status *server.Status) {
 		s.judgeAwaited(status, name)
 		return
 	}
-	defer version.Release()
-	view := app.NewUnmeteredView(version, s.rules.Role.Namespace(), head.Moment())
-	status.Window = attendance.WindowOf(view, name)
-	if key, needed := neededKey(head, view, name); needed {
-		s.judgeKey(status, key, "or run `harbor validator rotate-key`")
+	err = version.Use(func() {
+		view := app.NewUnmeteredView(version, s.rules.Role.Namespace(), head.Moment())
+		status.Window = attendance.WindowOf(view, name)
+		if key, needed := neededKey(head, view, name); needed {
+			s.judgeKey(status, key, "or run `harbor validator rotate-key`")
+		}
+	})
+	if err != nil {
+		status.Problem = "this node cannot read its state from its disk, and is stopping"
 	}
 }
 

@@ -13,8 +13,10 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
+	"harbor/internal/ledger"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/storage/disk"
+	"harbor/internal/storage/state"
 )
 
 // metrics counts events as they happen. Everything else is read only when Prometheus asks.
@@ -172,7 +174,11 @@ func (g gauges) collectProviderState(out chan<- prometheus.Metric) {
 	if err != nil {
 		return
 	}
-	defer version.Release()
+	// A failed read stops the node, which says why.
+	_ = version.Use(func() { g.collectRecords(head, version, out) })
+}
+
+func (g gauges) collectRecords(head *ledger.Head, version *state.Version, out chan<- prometheus.Metric) {
 	view := app.NewUnmeteredView(version, app.Namespace, head.Moment())
 	g.collectPenalties(view, out)
 	for page := new(provider.LedgersRequest); page != nil; {

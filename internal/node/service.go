@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"harbor/chain"
@@ -71,8 +72,13 @@ func (s service) Submit(raw [][]byte, backlog bool, settle func(saved bool)) []e
 		s.awaitPeers(standing.Glance)
 	}
 	s.verifying.Lock()
-	batch := s.engine.Check(raw, backlog)
+	var batch *engine.Batch
+	unread := state.Caught(func() { batch = s.engine.Check(raw, backlog) })
 	s.verifying.Unlock()
+	if unread != nil {
+		stopping := &engine.Refusal{Code: engine.RefusedCatchingUp, Detail: "this node cannot read its state from its disk; try another"}
+		return slices.Repeat([]engine.Admission{{Err: stopping}}, len(raw))
+	}
 	batch.Settle = settle
 	s.with(func(e *engine.Engine) { e.Admit(batch) })
 	s.metrics.admitted(batch.Admissions)

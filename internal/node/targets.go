@@ -48,11 +48,16 @@ func (n *Node) serveTargets(w http.ResponseWriter, r *http.Request) {
 	add(chain.ProviderName, chain.ProviderID, 0)
 	// A node that is behind answers too, since that is when it most needs watching.
 	head, version := n.engine.PinHead()
-	defer version.Release()
-	for id, record := range ledgers.From(app.NewUnmeteredView(version, app.Namespace, head.Moment()), chain.ProviderID+1) {
-		if record.State != provider.StateLaunching && record.State != provider.StateRetired {
-			add(record.Name, id, record.Slot)
+	err := version.Use(func() {
+		for id, record := range ledgers.From(app.NewUnmeteredView(version, app.Namespace, head.Moment()), chain.ProviderID+1) {
+			if record.State != provider.StateLaunching && record.State != provider.StateRetired {
+				add(record.Name, id, record.Slot)
+			}
 		}
+	})
+	if err != nil {
+		http.Error(w, "this node cannot read its state from its disk", http.StatusServiceUnavailable)
+		return
 	}
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(groups) // It fails only if the caller has gone.

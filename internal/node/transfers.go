@@ -33,8 +33,8 @@ type transferWatch struct {
 // read does nothing while the node is catching up.
 func (w *transferWatch) read(do func(*app.View)) {
 	if head, version, err := w.pin(); err == nil {
-		defer version.Release()
-		do(app.NewUnmeteredView(version, app.Namespace, head.Moment()))
+		// A failed read stops the node, which says why.
+		_ = version.Use(func() { do(app.NewUnmeteredView(version, app.Namespace, head.Moment())) })
 	}
 }
 

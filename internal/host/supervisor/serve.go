@@ -104,27 +104,32 @@ func announceChanges(running *node.Node, validator string, parent *child.Link) {
 	}
 }
 
-func summarize(running server.Node, validator string) (string, error) {
+func summarize(running server.Node, validator string) (summary string, err error) {
 	head, version, err := running.Pin()
 	if err != nil {
 		return "", err
 	}
-	defer version.Release()
-	view := app.NewUnmeteredView(version, app.Namespace, head.Moment())
+	err = version.Use(func() {
+		summary = summaryOf(head.Settings, head.NextSigners, app.NewUnmeteredView(version, app.Namespace, head.Moment()), validator)
+	})
+	return summary, err
+}
+
+func summaryOf(settings chain.Settings, signers *chain.Set, view *app.View, validator string) string {
 	// A validator that has not registered has no record, which is summary enough.
 	self, _ := provider.ValidatorQuery.Answer(view, provider.ValidatorName{Validator: validator})
-	text := fmt.Appendln(nil, self.Status, self.InSet, head.Settings.TrustFor())
+	text := fmt.Appendln(nil, self.Status, self.InSet, settings.TrustFor())
 	for _, penalty := range self.Penalties {
 		text = fmt.Appendln(text, penalty.Number, penalty.Amount)
 	}
 	for _, passed := range votes.Scheduled(view) {
 		text = fmt.Appendln(text, passed.ID())
 	}
-	for _, member := range head.NextSigners.Members() {
+	for _, member := range signers.Members() {
 		text = append(text, member.Address...)
 	}
 	for id, record := range ledgers.From(view, 0) {
 		text = fmt.Appendln(text, id, record.State, record.Terms.Version, len(record.Bid.Approvals), record.AwaitsEnd(view))
 	}
-	return string(text), nil
+	return string(text)
 }

@@ -50,9 +50,13 @@ func (s *service) headAndUpdates() (*ledger.Head, uint64) {
 	if err != nil {
 		return head, 0
 	}
-	defer version.Release()
-	inbox, _ := s.node.Rules().Role.Inbox(s.roleView(pinned, version), chain.ProviderID)
-	return pinned, inbox.Log.Length
+	var updates uint64
+	// A failed read stops the node, and its status still answers meanwhile.
+	_ = version.Use(func() {
+		inbox, _ := s.node.Rules().Role.Inbox(s.roleView(pinned, version), chain.ProviderID)
+		updates = inbox.Log.Length
+	})
+	return pinned, updates
 }
 
 func stateOf(head *ledger.Head, status engine.Status, now chain.Time) string {

@@ -77,3 +77,13 @@ func Caught(work func()) (err error) {
 	work()
 	return nil
 }
+
+// Use runs some reads and then releases the version. If one fails, it returns the ReadError. Whoever reads a
+// node's state outside its engine goes through this or Catch, since a panic would end the process.
+func (v *Version) Use(read func()) error {
+	defer v.Release()
+	return v.Catch(func() error {
+		read()
+		return nil
+	})
+}
