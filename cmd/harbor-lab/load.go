@@ -41,6 +41,8 @@ func (l lab) loadCommand() *cobra.Command {
 	flags.Float64Var(&f.rate, "rate", 100, "transactions a second on each ledger, over all shares")
 	flags.StringToStringVar(&f.rates, "rate-of", nil, "another rate for one ledger, as `name=rate`")
 	flags.TextVar(&f.Transfers, "transfers", f.Transfers, "the `percentage` of transactions that send funds to another loaded ledger")
+	flags.BoolVar(&f.Uniform, "uniform", false, "draw every account equally often, and not by Zipf's law")
+	flags.TextVar(&f.NewPayees, "new-payees", f.NewPayees, "the `percentage` of payments that open a new account")
 	flags.DurationVar(&f.Duration, "duration", f.Duration, "how long to send for")
 	flags.StringSliceVar(&f.ledgers, "ledger", nil, "the ledgers to load, by `name` (default all)")
 	flags.StringVar(&f.history, "history", "", "record every outcome in this `file`, for audit")

@@ -27,6 +27,16 @@ type Grant struct {
 	Amount  uint64
 }
 
+func (g Grant) check() error {
+	switch {
+	case g.Account.IsZero():
+		return app.ErrInvalid.Because("the funds have no recipient")
+	case app.IsClosed(g.Account):
+		return fmt.Errorf("no key controls %v, so its funds would be lost", g.Account)
+	}
+	return nil
+}
+
 // Build returns a state that holds the grants, and whatever each prepare adds. Grants to one
 // account add up.
 func Build(grants []Grant, prepare ...func(app.Store) error) (*state.Tree, error) {
@@ -39,8 +49,8 @@ func Build(grants []Grant, prepare ...func(app.Store) error) (*state.Tree, error
 		}
 	}
 	for _, grant := range grants {
-		if app.IsClosed(grant.Account) {
-			return nil, fmt.Errorf("no key controls %v, so its funds would be lost", grant.Account)
+		if err := grant.check(); err != nil {
+			return nil, err
 		}
 		if err := app.Fund(draft, grant.Account, grant.Amount); err != nil {
 			return nil, err

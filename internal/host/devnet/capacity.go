@@ -19,6 +19,7 @@ const (
 	processBytes    = 16 << 20
 	peerBytes       = 48 << 10
 	accountBytes    = 90
+	pagedStateBytes = 512 << 20
 	delegationBytes = 100
 	processThreads  = 6
 	spareFiles      = 64
@@ -29,7 +30,7 @@ func (o *Options) processes() int { return o.Operators() * (o.Consumers + 2) }
 
 func (o *Options) needs() resources {
 	operators, ledgers := uint64(o.Operators()), uint64(o.Consumers+1)
-	node := operators*peerBytes + uint64(o.Accounts)*accountBytes
+	node := operators*peerBytes + min(uint64(o.Accounts)*accountBytes, pagedStateBytes)
 	return resources{
 		memoryBytes: uint64(o.processes())*processBytes + operators*(ledgers*node+uint64(o.Delegations)*delegationBytes),
 		threads:     uint64(o.processes()) * processThreads,

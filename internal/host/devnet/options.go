@@ -9,7 +9,7 @@ import (
 // The largest network that a plan may describe.
 const (
 	maxConsumers   = chain.MaxLedgers - 1
-	MaxAccounts    = 1_000_000
+	MaxAccounts    = 300_000_000
 	MaxDelegations = 1_000_000
 	maxStandby     = chain.MaxValidators
 )
@@ -20,7 +20,7 @@ type Options struct {
 	// Standby validators have less stake than any other, and the set has no room for them.
 	Standby   int `json:"standby"`
 	Consumers int `json:"consumers"`
-	// Accounts are funded on every ledger, for a load generator. Delegations come from them.
+	// Accounts are funded for a load generator, as AccountsOn says. Delegations come from them.
 	Accounts    int `json:"accounts"`
 	Delegations int `json:"delegations"`
 	// Uneven spreads stake as real networks do: the top 20 of 150 validators hold about 60%.

@@ -10,8 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"runtime"
-	"sync"
 
 	"harbor/chain"
 	"harbor/internal/host/home"
@@ -104,25 +102,5 @@ func (p *Plan) key(purpose string, i int) chain.PrivateKey {
 	return chain.KeyFromSeed(sha256.Sum256(binary.BigEndian.AppendUint64(append(p.Seed[:], purpose...), uint64(i))))
 }
 
-// AccountKey derives the key of account i. The first Accounts are funded on every ledger, and the
-// first Delegations on the provider at least.
-func (p *Plan) AccountKey(i int) chain.PrivateKey { return p.key("account", i) }
-
 // SigningKey derives the first signing key of validator i. After a rotation, see supervisor.SigningKeys.
 func (p *Plan) SigningKey(i int) chain.PrivateKey { return p.key("signing", i) }
-
-// Addresses derives those of the first count accounts, on every core.
-func (p *Plan) Addresses(count int) []chain.Address {
-	addresses := make([]chain.Address, count)
-	workers := runtime.GOMAXPROCS(0)
-	var group sync.WaitGroup
-	for worker := range workers {
-		group.Go(func() {
-			for i := count * worker / workers; i < count*(worker+1)/workers; i++ {
-				addresses[i] = p.AccountKey(i).Address()
-			}
-		})
-	}
-	group.Wait()
-	return addresses
-}

@@ -28,8 +28,8 @@ type Order struct {
 
 // Delegations has each of a devnet's first accounts delegate a little to one of validators.
 func Delegations(plan *devnet.Plan, validators []string, count int, rng *rand.Rand) ([]Order, error) {
-	if count < 1 || count > plan.Accounts {
-		return nil, fmt.Errorf("--size must be from 1 to the network's %d accounts", plan.Accounts)
+	if funded := plan.AccountsOn(chain.ProviderID); count < 1 || count > funded {
+		return nil, fmt.Errorf("--size must be from 1 to the network's %d accounts", funded)
 	}
 	if len(validators) == 0 {
 		return nil, errors.New("no validator takes delegations; see `harbor validator list`")

@@ -24,11 +24,13 @@ func (c *Config) Aim(ctx context.Context, net *netview.Network, names []string, 
 	if err != nil {
 		return err
 	}
-	founders := NewAccounts(0, nil)
-	if plan, err := devnet.Load(net.Home); err == nil {
-		founders = NewAccounts(plan.Accounts, plan.AccountKey)
-	} else if !errors.Is(err, devnet.ErrNoDevnet) {
+	plan, err := devnet.Load(net.Home)
+	if err != nil && !errors.Is(err, devnet.ErrNoDevnet) {
 		return err
+	}
+	founders := NewAccounts(0, nil)
+	if plan != nil {
+		founders = NewAccounts(plan.Accounts, plan.AccountKey)
 	}
 	for _, ledger := range ledgers {
 		served := len(ledger.Nodes()) > 0
@@ -42,6 +44,8 @@ func (c *Config) Aim(ctx context.Context, net *netview.Network, names []string, 
 			if accounts, err = fundedKeys(ctx, net, ledger); err != nil {
 				return err
 			}
+		} else {
+			accounts = founders.first(plan.AccountsOn(ledger.Domain().Ledger))
 		}
 		if accounts.Len() > 0 {
 			c.Targets = append(c.Targets, Target{ledger.Ledger, ledger.Record.Terms, accounts, rate})

@@ -37,6 +37,7 @@ type Target struct {
 // A Config describes a load.
 type Config struct {
 	Targets []Target
+	Traffic
 	// Validators take the provider's stake changes. Without any, it is sent payments alone.
 	Validators []string
 	// Transfers is the share of each ledger's transactions that send funds to another target.

@@ -49,7 +49,7 @@ func either(percent int, first, second story) story {
 
 func pay(d *draw) act {
 	from := d.account()
-	return act{sender: from, operation: payments.Pay.With(payments.Payment{To: d.another(from).Address, Amount: d.amount(100)})}
+	return act{sender: from, operation: payments.Pay.With(payments.Payment{To: d.payee(from), Amount: d.amount(100)})}
 }
 
 var rarities = []string{"common", "common", "common", "rare", "epic"}

@@ -71,6 +71,7 @@ func (d *driver) sign(l lane, signed chan<- *flight) {
 	config, domain := &d.run.config, d.target.Ledger.Domain()
 	rng := rand.New(rand.NewPCG(config.Seed, uint64(domain.Ledger)<<32|uint64(l.first)))
 	choices, fresh := newDraw(rng, d.target.Accounts, config.Validators), mixOf(d.target.Terms.Application, config.Validators)
+	choices.Traffic = config.Traffic
 	for number := l.first; ; number += l.stride {
 		planned, next := config.Start.Add(plannedAt(number, d.target.Rate)), fresh
 		if !planned.Before(d.run.endTime()) {
