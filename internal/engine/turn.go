@@ -83,7 +83,7 @@ func (e *Engine) tend(h *height.Height, alarm *pace.Alarm) {
 func (e *Engine) advancing(run job.Runner) job.Runner {
 	return func(work, done func()) {
 		run(work, func() {
-			if !e.stopped() {
+			if !e.stopped() || e.isEndingShift() {
 				done()
 				e.advance()
 			}

@@ -22,7 +22,7 @@ import (
 func (s service) judge(status *server.Status) {
 	// The clock comes last, since the other problems end signing whatever it says.
 	defer func() {
-		if silence := s.silenceOfSigner(); silence != "" {
+		if silence := cmp.Or(s.troubleWithSigner(), s.silenceOfSigner()); silence != "" {
 			status.Problem, status.Signing = silence, false
 		}
 		clock := s.judgeClock()
@@ -72,10 +72,15 @@ func (s service) judgeAwaited(status *server.Status, name string) {
 
 func (s service) judgeKey(status *server.Status, key chain.PublicKey, advice string) {
 	// A retired ledger keeps its last keys for ever, and needs none.
-	status.WrongKey = !s.isRetired() && !slices.Contains(s.config.keys, key)
+	keys, known := s.signersKeys()
+	status.WrongKey = known && !s.isRetired() && !slices.Contains(keys, key)
+	holder, restart := "this home", "and run `harbor validator restart`"
+	if s.config.Shared != nil {
+		holder, restart = "the signer", "in the signer's home and restart the signer"
+	}
 	if status.WrongKey && status.Problem == "" {
-		status.Problem = fmt.Sprintf("WRONG SIGNING KEY: %s has %v for %s, and this home does not, so it cannot sign there; "+
-			"restore that key to signing/ and run `harbor validator restart`, %s", s.config.Genesis.Name, key, s.config.Validator, advice)
+		status.Problem = fmt.Sprintf("WRONG SIGNING KEY: %s has %v for %s, and %s does not, so it cannot sign there; "+
+			"restore that key to signing/ %s, %s", s.config.Genesis.Name, key, s.config.Validator, holder, restart, advice)
 	}
 }
 

@@ -122,6 +122,8 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	flag("stalled", "Whether blocks have stopped for another reason.", status.Stalled)
 	flag("in_set", "Whether this node's validator is in the set.", status.Validator != "")
 	flag("signing", "Whether this node may vote.", status.Signing)
+	flag("standing_by", "Whether another host of this validator signs on this ledger.", g.isStandingBy())
+	flag("signer_unreachable", "Whether this node has been without its remote signer for seconds.", g.troubleWithSigner() != "")
 	flag("problem", "Whether the node's status names a problem, such as its key running twice.", status.Problem != "")
 	gauge("missed_blocks", "Blocks in a row that this validator did not attend.", float64(status.Missed))
 	flag("wrong_key", "Whether the node lacks the signing key that the ledger has under its validator's name.", status.WrongKey)

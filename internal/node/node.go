@@ -4,6 +4,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ import (
 	"harbor/internal/node/server"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/signer/shift"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/largestate"
@@ -47,6 +49,8 @@ type Config struct {
 	// OpenSigner is nil for a follower. It is called before Dir is opened, and the node closes what it returns.
 	// isRetired is for a signer in the node's own process, which has nobody else to ask.
 	OpenSigner func(isRetired func() bool) (Signer, error)
+	// Shared takes the place of OpenSigner. The node then stops with shift.ErrOver at each change of shift: see Succeed.
+	Shared SharedSigner
 	// PeerListen is empty for outbound links only, and APIListen for no API.
 	PeerListen, APIListen string
 	Seeds                 []string
@@ -95,6 +99,13 @@ type Node struct {
 	// ending writes to the folder, so Close waits for it.
 	ending sync.WaitGroup
 
+	// shift is the one that this node works for a shared signer, and legacy is from the node before it, until it has started.
+	lineage   *lineage
+	shift     shift.Number
+	legacy    *engine.Legacy
+	isStarted atomic.Bool
+	blocked   atomic.Pointer[[]chain.PublicKey]
+
 	// mutex is the hold on the engine. Whichever goroutine has an event takes it and does the work,
 	// which spares a hand-over to another for each message.
 	mutex  sync.Mutex
@@ -140,18 +151,30 @@ func RulesFor(genesis *chain.Genesis, application *app.Application) (ledger.Rule
 }
 
 // Start recovers a node from its folder and sets it going.
-func Start(config Config) (_ *Node, err error) {
-	n := &Node{config: config, started: time.Now(), done: make(chan struct{})}
+func Start(config Config) (*Node, error) {
+	n, err := start(&Node{config: config, lineage: newLineage()})
+	if err == nil && config.Shared != nil {
+		var beating context.Context
+		beating, n.lineage.stopBeats = context.WithCancel(context.Background())
+		go n.lineage.beat(beating, config.Shared)
+	}
+	return n, err
+}
+
+func start(n *Node) (_ *Node, err error) {
+	config := n.config
+	n.started, n.done = time.Now(), make(chan struct{})
+	n.lineage.newest.Store(n)
 	if n.config.Log == nil {
 		n.config.Log = slog.Default()
 	}
 	if n.rules, err = RulesFor(config.Genesis, config.Application); err != nil {
 		return nil, err
 	}
-	if err = n.openSigner(); err == nil {
-		n.dir, err = disk.OpenDir(config.Dir)
+	if err = n.openSigner(); err == nil && n.lineage.dir == nil {
+		n.lineage.dir, err = disk.OpenDir(config.Dir)
 	}
-	if err != nil {
+	if n.dir = n.lineage.dir; err != nil {
 		return nil, errors.Join(err, n.closeSigner())
 	}
 	defer func() {
@@ -163,7 +186,8 @@ func Start(config Config) (_ *Node, err error) {
 	n.metrics = newMetrics(n)
 	n.Retire(config.Retired)
 	n.handlers = &handlerWatch{log: n.config.Log, metrics: n.metrics}
-	n.rules.Watch = &ledger.Watch{OnFault: n.handlers.onFault, Quarantine: n.openQuarantine()}
+	n.rules.Watch = n.lineage.watch
+	n.rules.Watch.OnFault, n.rules.Watch.Quarantine = n.handlers.onFault, n.openQuarantine()
 	// It starts first, since a restart may meet the same handler as it replays a block.
 	go n.everySecond(func() { n.handlers.look(n.rules.Watch.Running()) })
 	if err := n.startEngine(); err != nil {
@@ -179,6 +203,7 @@ func Start(config Config) (_ *Node, err error) {
 			return nil, err
 		}
 	}
+	n.isStarted.Store(true)
 	return n, nil
 }
 
@@ -189,29 +214,29 @@ func (n *Node) startEngine() (err error) {
 	n.timer = time.AfterFunc(0, func() { n.jobs.follow(func() { n.engine.Tick() }) })
 	// The mesh starts last, so that peers do not count on a node that is still loading its state.
 	network := &lateMesh{}
-	large := largestate.In(n.dir, n.config.Log, n.stop)
+	large := largestate.In(n.dir, n.config.Log, n.lineage.stop)
 	opened, err := engine.Open(engine.Config{
 		Large: large, FirstState: func() (*state.Tree, error) { return disk.Read(n.config.FirstState, large.LoadFirst) },
-		Genesis: n.config.Genesis, Rules: n.rules, Signer: n.signer, Nonce: drawNonce(),
+		Genesis: n.config.Genesis, Rules: n.rules, Signer: n.signer, Nonce: drawNonce(), Legacy: n.legacy,
 		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, Tip: n.config.Tip, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
 		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Cores: n.config.Cores, Log: n.config.Log,
 		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work, Retired: n.isRetired, EndedBy: n.hasEndedBy,
 		Segments: blockstore.Options{Unprune: n.config.Index},
 	})
-	if err != nil {
+	if n.legacy = nil; err != nil {
 		return err
 	}
 	if n.vouchedAt, err = n.config.checkTrust(opened.Blocks(), chain.TimeOf(time.Now())); err != nil {
 		return errors.Join(err, opened.Close())
 	}
 	n.mesh, err = peer.Start(peer.Config{
-		Domain: n.config.Genesis.Domain, Vouch: n.vouch, Listen: n.config.PeerListen,
+		Domain: n.config.Genesis.Domain, Vouch: n.vouch, Listen: n.peerListen(),
 		MaxMessage: wire.MaxMessageBytes, ForProtocol4: wire.ForProtocol4, Handler: handler{n}, Log: n.config.Log,
 	})
 	if err != nil {
 		return errors.Join(err, opened.Close())
 	}
-	n.mesh.Block(n.config.Blocked)
+	n.Block(n.config.Blocked)
 	n.engine, network.Mesh = opened, n.mesh
 	n.newest.Store(opened.Head())
 	n.engine.Start()
@@ -291,7 +316,10 @@ func (n *Node) onFinal(final engine.Final) {
 func (n *Node) Trace() []trace.Block { return n.trace.Blocks() }
 
 // Block replaces the keys whose holders get no link.
-func (n *Node) Block(keys []chain.PublicKey) { n.mesh.Block(keys) }
+func (n *Node) Block(keys []chain.PublicKey) {
+	n.blocked.Store(&keys)
+	n.mesh.Block(keys)
+}
 
 // Locate gives the peer addresses that validators now publish on the provider, by name.
 func (n *Node) Locate(addresses map[string]string) {
@@ -315,17 +343,29 @@ func (n *Node) Err() error {
 // Close stops the node. Nothing is lost by killing it instead.
 func (n *Node) Close() error {
 	n.stop(nil)
-	if err := cmp.Or(n.handlers.stuck(), n.handlers.stuckQuery()); err != nil {
+	n.lineage.stopBeats()
+	if n.config.Shared != nil {
+		// This comes first, so that a standby takes over at once.
+		_ = n.config.Shared.Close()
+	}
+	if err := n.stuck(); err != nil {
 		// Nothing can interrupt it, so only the end of the process frees the files.
 		return err
 	}
+	return errors.Join(n.end((*engine.Engine).Stop, (*engine.Engine).Close), n.dir.Close())
+}
+
+func (n *Node) stuck() error { return cmp.Or(n.handlers.stuck(), n.handlers.stuckQuery()) }
+
+// end stops all that a node has started, and its engine in two steps.
+func (n *Node) end(stopEngine func(*engine.Engine), closeEngine func(*engine.Engine) error) error {
 	var errs []error
 	if n.api != nil {
 		errs = append(errs, n.api.Close())
 	}
 	errs = append(errs, n.indexing.Wait())
 	n.ending.Wait()
-	n.with((*engine.Engine).Stop)
+	n.with(stopEngine)
 	if n.mesh != nil {
 		n.mesh.Close()
 	}
@@ -333,8 +373,8 @@ func (n *Node) Close() error {
 	// A job may be waiting for a signer that does not answer.
 	errs = append(errs, n.closeSigner())
 	n.jobs.running.Wait()
-	n.with(func(e *engine.Engine) { errs = append(errs, e.Close()) })
-	return errors.Join(append(errs, n.dir.Close())...)
+	n.with(func(e *engine.Engine) { errs = append(errs, closeEngine(e)) })
+	return errors.Join(errs...)
 }
 
 func (n *Node) startAPI() (err error) {

@@ -34,7 +34,7 @@ func (c *Config) signWith(t *testing.T, key chain.PrivateKey, isNew bool) (recor
 	return folder
 }
 
-func startAlone(t *testing.T, changes ...func(*Config)) *Node {
+func aloneConfig(t *testing.T) Config {
 	key, settings := aloneKey, chain.DefaultSettings()
 	settings.BlockInterval = 20 * chain.Millisecond
 	file, err := os.Create(filepath.Join(t.TempDir(), "first"))
@@ -53,6 +53,11 @@ func startAlone(t *testing.T, changes ...func(*Config)) *Node {
 		},
 	}
 	config.signWith(t, key, true)
+	return config
+}
+
+func startAlone(t *testing.T, changes ...func(*Config)) *Node {
+	config := aloneConfig(t)
 	for _, change := range changes {
 		change(&config)
 	}

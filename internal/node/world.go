@@ -24,7 +24,9 @@ type lateMesh struct{ *peer.Mesh }
 type handler struct{ *Node }
 
 func (h handler) Linked(id peer.ID, keys []chain.PublicKey) {
-	h.with(func(e *engine.Engine) { e.Linked(id, keys) })
+	if h.maySpeakTo(keys) {
+		h.with(func(e *engine.Engine) { e.Linked(id, keys) })
+	}
 }
 
 func (h handler) Unlinked(id peer.ID) { h.with(func(e *engine.Engine) { e.Unlinked(id) }) }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"harbor/chain"
 	"harbor/codec"
@@ -32,6 +33,8 @@ type Snapshots struct {
 	// heights are in descending order.
 	heights []uint64
 	open    map[uint64]openSnapshot
+
+	isInterrupted atomic.Bool
 }
 
 type openSnapshot struct {
@@ -70,7 +73,7 @@ func (s *Snapshots) Write(header *chain.CertifiedHeader, version *state.Version,
 	if err != nil {
 		return err
 	}
-	if err = snapshot.Write(restingWriter{disk.Trickle(file), rest}, version, codec.Encode(header)); err == nil {
+	if err = snapshot.Write(restingWriter{disk.Trickle(file), rest, &s.isInterrupted}, version, codec.Encode(header)); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
@@ -79,12 +82,22 @@ func (s *Snapshots) Write(header *chain.CertifiedHeader, version *state.Version,
 	return s.fs.Rename(unfinished, snapshotName(header.Header.Height))
 }
 
+// ErrInterrupted is how Write fails after Interrupt.
+var ErrInterrupted = errors.New("the snapshot was interrupted")
+
+// Interrupt ends the Write that is under way, and any later one. A takeover cannot wait for it.
+func (s *Snapshots) Interrupt() { s.isInterrupted.Store(true) }
+
 type restingWriter struct {
 	io.Writer
-	rest func()
+	rest          func()
+	isInterrupted *atomic.Bool
 }
 
 func (w restingWriter) Write(piece []byte) (int, error) {
+	if w.isInterrupted.Load() {
+		return 0, ErrInterrupted
+	}
 	defer w.rest()
 	return w.Writer.Write(piece)
 }

@@ -59,6 +59,9 @@ func (p *Pipeline) Use(machine *ledger.Machine) {
 	p.worker = &worker{machine: machine, blocks: p.config.Blocks, work: p.config.Work}
 }
 
+// Discard drops the block that is being run, so that the state can go to another pipeline. No job may be under way.
+func (p *Pipeline) Discard() { p.worker.discard() }
+
 // HoldWhile has the pipeline start no job as long as isHeld says so.
 func (p *Pipeline) HoldWhile(isHeld func() bool) { p.isHeld = isHeld }
 

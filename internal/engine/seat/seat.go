@@ -33,6 +33,8 @@ type Seat struct {
 	Restart *consensus.Recovery
 	// Retired reports whether the ledger has ended.
 	Retired func() bool
+	// TakesShifts means that other hosts may share the signer.
+	TakesShifts bool
 
 	twin string
 }

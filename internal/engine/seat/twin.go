@@ -1,14 +1,21 @@
 package seat
 
-import "harbor/internal/engine/height"
+import (
+	"slices"
+
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/peerset"
+)
 
 // Twin says how the node learnt that another process uses its key, or is empty.
 func (s *Seat) Twin() string { return s.twin }
 
 // LookForTwin looks for a linked process with the key of this node's seat. A key that was rotated away may
 // be a thief's, so it counts only where this node may sign with it, and not at the old heights that it passes.
+//
+// The host that this one has taken over from is no twin. It may still accept a link, but says nothing on it (rule H3 of package shift).
 func (s *Seat) LookForTwin(h *height.Height) {
-	if h.Self < 0 || len(s.Peers.At(h.Self)) == 0 {
+	if h.Self < 0 || !slices.ContainsFunc(s.Peers.At(h.Self), func(p *peerset.Peer) bool { return p.Claimed > 0 || !s.TakesShifts }) {
 		return
 	}
 	if isNewest := h.Member(h.Self).Key == s.Keys[0]; isNewest || s.TakesPart(h) && s.MaySign(h) {

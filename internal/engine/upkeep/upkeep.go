@@ -46,7 +46,7 @@ type Keeper struct {
 	tree, saving *state.Tree
 	// waiting starts a checkpoint that cannot be put off, once the last has been written.
 	waiting func()
-	// lacksSnapshot says that the state has come from peers, and no snapshot has been begun since.
+	// lacksSnapshot says that the state has come from peers or a snapshot was interrupted, and none has been begun since.
 	lacksSnapshot bool
 	// lastTried is the height of the last snapshot that was begun, which may have been too large to write.
 	lastTried uint64
@@ -163,7 +163,7 @@ func (k *Keeper) AfterBlock(machine *ledger.Machine, executed *ledger.Executed, 
 	k.txs += uint64(header.TxCount)
 	if due := isDue(header.Height, k.Genesis.Slot, k.txs, k.SnapshotStep); machine.State().IsOnDisk() {
 		k.checkpointAfterBlock(machine, commit, due)
-	} else if due {
+	} else if due || k.lacksSnapshot && !k.writing {
 		k.snapshot(machine, commit)
 	}
 	// The first pruning does not wait for a snapshot. By then the node would have fetched much history
@@ -216,6 +216,10 @@ func (k *Keeper) writeSnapshot(header *chain.CertifiedHeader, version *state.Ver
 		err = k.Snapshots.Write(header, version, k.rester())
 	}, func() {
 		k.writing, k.pruned, k.swept = false, false, false
+		if errors.Is(err, catchup.ErrInterrupted) {
+			k.lacksSnapshot = true
+			return
+		}
 		// Every node would stop at this height, and again at each replay.
 		if errors.Is(err, snapshot.ErrTooLarge) {
 			k.Log.Error("no snapshot is written, so restarts grow longer and no more blocks are pruned", "height", head.Height, "cause", err)

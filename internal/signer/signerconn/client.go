@@ -3,13 +3,15 @@ package signerconn
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 
 	"harbor/codec"
 	"harbor/internal/signer"
+	"harbor/internal/signer/shift"
 )
 
-// A Client is the node's end of a connection, and a signer.Session.
+// A Client is the node's end of a connection: a signer.Session, or a shift.Line.
 type Client struct {
 	frames  *framer
 	free    chan uint8
@@ -19,8 +21,8 @@ type Client struct {
 	end   context.CancelCauseFunc
 }
 
-// NewClient takes over a connection at whose other end Serve runs.
-func NewClient(conn net.Conn) *Client {
+// NewClient takes over a connection at whose other end Serve or ServeShifts runs.
+func NewClient(conn io.ReadWriteCloser) *Client {
 	c := &Client{frames: newFramer(conn), free: make(chan uint8, slots)}
 	for slot := range uint8(slots) {
 		c.free <- slot
@@ -47,13 +49,31 @@ func (c *Client) receiveAll() error {
 	}
 }
 
-// Do sends a request and waits for its reply, or for the end of the session.
+// Do sends a request to Serve, and waits for its reply or for the end of the session.
 func (c *Client) Do(request *signer.Request) (*signer.Reply, error) {
-	out := frame{kind: kindRequest, body: codec.Encode(request)}
-	if len(out.body) > maxBodyBytes {
-		detail := fmt.Sprintf("the request has %d bytes, of at most %d", len(out.body), maxBodyBytes)
-		return &signer.Reply{Refusal: &signer.Refusal{Cause: signer.Malformed, Detail: detail}}, nil
+	body := codec.Encode(request)
+	if len(body) > maxBodyBytes {
+		return tooLarge(body), nil
 	}
+	return exchange[signer.Reply](c, body)
+}
+
+// Call is Do for a connection at whose other end ServeShifts runs.
+func (c *Client) Call(call *shift.Call) (*shift.Answer, error) {
+	body := codec.Encode(call)
+	if len(body) > maxBodyBytes {
+		return &shift.Answer{Shift: call.Shift, Reply: tooLarge(body)}, nil
+	}
+	return exchange[shift.Answer](c, body)
+}
+
+func tooLarge(body []byte) *signer.Reply {
+	detail := fmt.Sprintf("the request has %d bytes, of at most %d", len(body), maxBodyBytes)
+	return &signer.Reply{Refusal: &signer.Refusal{Cause: signer.Malformed, Detail: detail}}
+}
+
+func exchange[Reply any](c *Client, request []byte) (*Reply, error) {
+	out := frame{kind: kindRequest, body: request}
 	select {
 	case out.slot = <-c.free:
 	case <-c.Done():
@@ -64,7 +84,7 @@ func (c *Client) Do(request *signer.Request) (*signer.Reply, error) {
 	select {
 	case body := <-c.replies[out.slot]:
 		c.free <- out.slot
-		reply := new(signer.Reply)
+		reply := new(Reply)
 		if err := codec.DecodeInto(body, reply); err != nil {
 			c.end(fmt.Errorf("the signer's reply cannot be read: %w", err))
 			return nil, c.Err()

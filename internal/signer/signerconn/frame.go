@@ -1,4 +1,4 @@
-// Package signerconn carries one signer.Session over a connection of any kind. The host that serves the connection
+// Package signerconn carries one signer.Session or shift.Line over a connection of any kind. The host that serves the connection
 // has chosen its ledger, so a request names none, and a node can reach no other.
 //
 // A frame is the length of its body in 4 bytes, a slot, a kind, and the body. A node has a few slots, each for one call at
@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"sync"
 )
 
@@ -44,12 +43,12 @@ type frame struct {
 
 // A framer reads and writes whole frames, from any goroutine.
 type framer struct {
-	conn             net.Conn
+	conn             io.ReadWriter
 	reader           *bufio.Reader
 	reading, writing sync.Mutex
 }
 
-func newFramer(conn net.Conn) *framer {
+func newFramer(conn io.ReadWriter) *framer {
 	// A vote with the certificates of 150 validators takes one read.
 	return &framer{conn: conn, reader: bufio.NewReaderSize(conn, 16<<10)}
 }

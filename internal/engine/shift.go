@@ -1,0 +1,46 @@
+package engine
+
+import (
+	"errors"
+
+	"harbor/chain"
+	"harbor/internal/engine/upkeep"
+	"harbor/internal/ledger"
+	"harbor/internal/signer/shift"
+)
+
+// An engine is a validator's or a follower's for life. When a standby takes over, or is replaced, its engine ends and
+// another starts. That is a restart in all but one thing: the state is not loaded again, which could take minutes.
+
+// A Legacy is what an engine leaves to the next one in its process.
+type Legacy struct {
+	machine *ledger.Machine
+	commit  *chain.Certificate
+	backlog upkeep.Backlog
+}
+
+// Beat returns the node's sign of life for a shared signer.
+func (e *Engine) Beat() shift.Beat {
+	return shift.Beat{
+		Height: e.head.Height, ProviderHeight: e.head.NextProviderHeight,
+		InTouch: !e.stopped() && e.standing.InTouch(), Signing: !e.stopped() && e.seat.IsSigning(e.height),
+	}
+}
+
+// EndShift stops the engine with shift.ErrOver. Its jobs still end in good order, so that the state stays whole.
+func (e *Engine) EndShift() {
+	e.fail(shift.ErrOver)
+	e.snapshots.Interrupt()
+}
+
+func (e *Engine) isEndingShift() bool { return errors.Is(e.err, shift.ErrOver) }
+
+// Bequeath is Close after EndShift. It fails if the engine has met any other error.
+func (e *Engine) Bequeath() (*Legacy, error) {
+	if !e.isEndingShift() {
+		return nil, errors.Join(e.err, e.Close())
+	}
+	e.pipeline.Discard()
+	legacy := &Legacy{machine: e.machine.Load(), commit: e.commit, backlog: e.keeper.Leave()}
+	return legacy, e.Close()
+}

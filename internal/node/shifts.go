@@ -1,0 +1,146 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/engine"
+	"harbor/internal/ledger"
+	"harbor/internal/signer/shift"
+	"harbor/internal/sleep"
+	"harbor/internal/storage/disk"
+)
+
+// A SharedSigner serves several hosts of one validator, and tells each when it is on shift.
+type SharedSigner interface {
+	shift.Line
+	io.Closer
+}
+
+// A lineage is the nodes that one process runs in turn. With a SharedSigner, each change of shift ends one and starts
+// the next. The first is always a follower.
+type lineage struct {
+	newest atomic.Pointer[Node]
+	// All of them share these, since the state refers to them.
+	dir   *disk.Dir
+	watch *ledger.Watch
+
+	// answer is the one to the newest beat. It has told of trouble since troubledSince, if it does.
+	answer        atomic.Pointer[shift.Answer]
+	troubledSince atomic.Pointer[time.Time]
+	stopBeats     context.CancelFunc
+}
+
+func newLineage() *lineage {
+	l := &lineage{watch: new(ledger.Watch), stopBeats: func() {}}
+	l.answer.Store(new(shift.Answer))
+	return l
+}
+
+func (l *lineage) stop(err error) { l.newest.Load().stop(err) }
+
+// beat goes on between two nodes too, or the signer would take the host for dead.
+func (l *lineage) beat(ctx context.Context, signer SharedSigner) {
+	for alive := true; alive; alive = sleep.For(ctx, shift.BeatEvery) {
+		n, beat := l.newest.Load(), new(shift.Beat)
+		if n.isStarted.Load() {
+			// An engine that hangs holds the beat up, as it should.
+			n.with(func(e *engine.Engine) { *beat = e.Beat() })
+			// A retired ledger has no quorum to be in touch with.
+			beat.InTouch = beat.InTouch || n.isRetired() && n.isRunning() && n.isReadable()
+		}
+		answer, err := signer.Call(&shift.Call{Shift: n.shift, Beat: beat})
+		if err != nil {
+			l.stop(err)
+			continue
+		}
+		if l.answer.Swap(answer).Trouble == "" {
+			l.troubledSince.Store(new(time.Now()))
+		}
+		if answer.Shift != n.shift && n.isStarted.Load() {
+			n.with((*engine.Engine).EndShift)
+		}
+	}
+}
+
+// Succeed starts the next node in place of one that has stopped with shift.ErrOver, from the same state in memory.
+func (n *Node) Succeed() (*Node, error) {
+	if err := n.stuck(); err != nil {
+		return nil, err
+	}
+	var legacy *engine.Legacy
+	err := n.end((*engine.Engine).EndShift, func(e *engine.Engine) (err error) {
+		legacy, err = e.Bequeath()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The last beat's answer may be older than the news that has ended the node.
+	config := n.config
+	answer, err := config.Shared.Call(new(shift.Call))
+	if err != nil {
+		return nil, err
+	}
+	config.Retired, config.Blocked, config.OpenSigner, config.keys = n.retirement.Load(), *n.blocked.Load(), nil, nil
+	if answer.Shift != 0 {
+		config.OpenSigner = func(func() bool) (Signer, error) {
+			return shiftSigner{shift.Session{Line: config.Shared, Number: answer.Shift}}, nil
+		}
+		config.Log.Info("this host now signs for the validator")
+	} else {
+		config.Log.Warn("this host no longer signs for the validator", "cause", cmp.Or(answer.Trouble, "the signer has ended its shift"))
+	}
+	return start(&Node{config: config, lineage: n.lineage, shift: answer.Shift, legacy: legacy})
+}
+
+// A shiftSigner leaves the line open for the next shift.
+type shiftSigner struct{ shift.Session }
+
+func (shiftSigner) Close() error { return nil }
+
+// peerListen is empty for a standby, so that a peer which dials a name of both hosts goes on to the other.
+func (n *Node) peerListen() string {
+	if n.config.Shared != nil && n.shift == 0 {
+		return ""
+	}
+	return n.config.PeerListen
+}
+
+// maySpeakTo is rule H3. Only a peer with a key can be a validator that is restarting.
+func (n *Node) maySpeakTo(keys []chain.PublicKey) bool {
+	if n.shift == 0 || len(keys) == 0 || (shift.Session{Line: n.config.Shared, Number: n.shift}).Confirm() == nil {
+		return true
+	}
+	n.with((*engine.Engine).EndShift)
+	return false
+}
+
+// isStandingBy reports whether another of the validator's hosts signs on this ledger.
+func (n *Node) isStandingBy() bool { return n.shift == 0 && n.lineage.answer.Load().Other != "" }
+
+// signersKeys returns none if a shared signer has not told them.
+func (n *Node) signersKeys() (_ []chain.PublicKey, known bool) {
+	if n.config.Shared == nil || n.shift != 0 {
+		return n.config.keys, true
+	}
+	keys := n.lineage.answer.Load().Keys
+	return keys, len(keys) > 0
+}
+
+// troubleWithSigner names the problem of a node that has been without its shared signer for longer than a restart takes.
+func (n *Node) troubleWithSigner() string {
+	const longerThanARestart = 5 * time.Second
+	trouble, since := n.lineage.answer.Load().Trouble, n.lineage.troubledSince.Load()
+	if trouble == "" || since == nil || time.Since(*since) < longerThanARestart {
+		return ""
+	}
+	return NoSigner + ", so this host cannot sign: " + trouble
+}
+
+// NoSigner begins a problem that may pass by itself.
+const NoSigner = "THE SIGNER CANNOT BE USED"

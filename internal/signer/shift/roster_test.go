@@ -1,0 +1,116 @@
+package shift
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const beatsPerBlock = 5
+
+// A pair is a primary on shift and its standby, which have both kept up so far.
+type pair struct {
+	*Roster
+	primary, standby *Host
+	beats            int
+}
+
+func newPair(t *testing.T) *pair {
+	p := &pair{Roster: NewRoster(7)}
+	p.standby, p.primary = p.Join("b", true), p.Join("a", false)
+	require.Equal(t, []string{"no host was on shift"}, p.run(100, p.level, p.level))
+	require.NotZero(t, p.primary.Shift, "a standby that speaks first still lets the primary begin")
+	return p
+}
+
+// A conduct gives a host's next beat, or nil if it is silent.
+type conduct func() *Beat
+
+func (p *pair) level() *Beat { return &Beat{Height: uint64(p.beats / beatsPerBlock), InTouch: true} }
+
+func silent() *Beat { return nil }
+
+func steady(beat Beat) conduct { return func() *Beat { return &beat } }
+
+// run returns the reason for each change of shift.
+func (p *pair) run(beats int, primary, standby conduct) (reasons []string) {
+	for range beats {
+		p.beats++
+		for i, beat := range []*Beat{standby(), primary()} {
+			if beat == nil {
+				continue
+			}
+			if reason := p.Beat([]*Host{p.standby, p.primary}[i], *beat); reason != "" {
+				reasons = append(reasons, reason)
+			}
+		}
+	}
+	return reasons
+}
+
+func TestAStandbyTakesOverFromAPrimaryThatFailsAndHandsBackOnceItIsWell(t *testing.T) {
+	for reason, failure := range map[string]func(*pair) (primary, standby conduct){
+		"a has gone silent":   func(p *pair) (conduct, conduct) { return silent, p.level },
+		"a has fallen behind": func(p *pair) (conduct, conduct) { return steady(*p.level()), p.level },
+		"a is cut off from the other validators": func(p *pair) (conduct, conduct) {
+			return steady(Beat{Height: p.level().Height}), steady(*p.level())
+		},
+	} {
+		p := newPair(t)
+		first := p.primary.Shift
+		primary, standby := failure(p)
+		require.Empty(t, p.run(patience, primary, standby), "a hiccup changes nothing")
+		require.Equal(t, []string{reason}, p.run(beatsPerBlock+1, primary, standby))
+		require.Zero(t, p.primary.Shift)
+
+		require.Empty(t, p.run(1000, primary, standby), reason)
+		require.Empty(t, p.run(settling, p.level, p.level), reason)
+		require.Equal(t, []string{"the primary is back"}, p.run(1000, p.level, p.level))
+		require.Equal(t, first+2, p.primary.Shift)
+	}
+}
+
+func TestAStandbyTakesOverAtItsNextBeatFromAPrimaryThatHasHungUp(t *testing.T) {
+	p := newPair(t)
+	p.Leave(p.primary)
+	require.Len(t, p.run(1, silent, p.level), 1)
+	require.Len(t, p.Hosts(), 1)
+}
+
+func TestAHostThatIsAlwaysALittleLateKeepsItsShift(t *testing.T) {
+	p := newPair(t)
+	late := func() *Beat { return &Beat{Height: uint64((p.beats - patience + 1) / beatsPerBlock), InTouch: true} }
+	require.Empty(t, p.run(1000, late, p.level))
+}
+
+func TestANewShiftHasTimeToFindItsPeers(t *testing.T) {
+	p := newPair(t)
+	require.Len(t, p.run(patience+1, silent, p.level), 1)
+	linking := steady(Beat{Height: p.level().Height})
+	require.Empty(t, p.run(settling, p.level, linking))
+	require.Equal(t, []string{"b has fallen behind"}, p.run(1, p.level, linking))
+}
+
+func TestAPrimaryThatKeepsFailingOnShiftIsTriedEverMoreSeldom(t *testing.T) {
+	p := newPair(t)
+	weak := func() *Beat {
+		if p.primary.Shift != 0 {
+			return nil
+		}
+		return p.level()
+	}
+	const hour = 5 * 3600
+	changes := len(p.run(hour, weak, p.level))
+	require.Less(t, changes, 40)
+	require.Greater(t, changes, 10)
+}
+
+func TestAVacancyGoesToAHostThatHasCaughtUp(t *testing.T) {
+	p := newPair(t)
+	p.Leave(p.primary)
+	p.primary = p.Join("a", false)
+	wiped := steady(Beat{})
+	require.Empty(t, p.run(2, wiped, silent))
+	require.Len(t, p.run(1000, wiped, p.level), 1)
+	require.NotZero(t, p.standby.Shift)
+}
