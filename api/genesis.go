@@ -96,6 +96,7 @@ func Genesis(g *chain.Genesis) *harborv1.Genesis {
 		TimeMs: uint64(g.Time), ProviderHeight: g.ProviderHeight, Updates: LogEnd(g.Updates),
 		Validators: Validators(g.Validators), Settings: Settings(&g.Settings), Terms: Terms(g.Terms),
 		FirstState: g.FirstState.String(), Rules: g.Rules, StateLimitMib: g.StateTerms.LimitMiB, StatePrice: g.StateTerms.Price,
+		BlockGapMs: uint64(g.BlockGap),
 	}
 }
 
@@ -110,6 +111,7 @@ func ParseGenesis(m *harborv1.Genesis) (*chain.Genesis, error) {
 		Settings: f.settings(m.GetSettings()), Terms: f.terms(m.GetTerms()),
 		FirstState: f.hash("first_state", m.GetFirstState()), Rules: m.GetRules(),
 		StateTerms: chain.StateTerms{LimitMiB: m.GetStateLimitMib(), Price: m.GetStatePrice()},
+		BlockGap:   chain.Duration(m.GetBlockGapMs()),
 	}
 	if f.err != nil {
 		return nil, f.err

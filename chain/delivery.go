@@ -57,6 +57,8 @@ const (
 	NoticeStateTerms
 	// NoticeReturns is for every consumer; see Update.TellReturns.
 	NoticeReturns
+	// NoticeBlockGap carries a consumer's new block gap; see GapNotice.
+	NoticeBlockGap
 )
 
 // A Notice is news for one consumer, which it cannot skip because it is in the log.

@@ -22,6 +22,8 @@ type Genesis struct {
 	Rules uint32 `json:"rules,omitempty" codec:"added"`
 	// StateTerms are a consumer's. The provider's are in its first state.
 	StateTerms StateTerms `json:"state_terms,omitzero" codec:"added"`
+	// BlockGap is a consumer's first gap between quick blocks, or 0.
+	BlockGap Duration `json:"block_gap,omitempty" codec:"added"`
 }
 
 // StartOn sets the version of Harbor's own rules that the ledger starts on.

@@ -165,6 +165,9 @@ func (r *consumerReport) describe(w io.Writer, recordedState string) {
 	console.Row(w, "Application", fmt.Sprintf("%s, version %d", r.Terms.Application, r.Terms.Version))
 	r.describeLineage(w)
 	console.Row(w, "Fee", console.Amount(r.Terms.Fee))
+	if r.BlockGap > 0 {
+		console.Row(w, "Block gap", r.BlockGap)
+	}
 	console.Row(w, "Price of state", console.Amount(r.StateTerms.Price)+" for each KiB")
 	console.Row(w, "Size of state", r.describeSize())
 	console.Row(w, "First state", fmt.Sprintf("%v (%s bytes)", r.FirstState, console.Amount(r.FirstStateBytes)))

@@ -31,6 +31,7 @@ type launch struct {
 	fee         *uint64
 	deposit     *uint64
 	state       stateFlags
+	gap         chain.Duration
 	wait        time.Duration
 }
 
@@ -57,6 +58,7 @@ A successor has its predecessor's fee, state price and state limit, unless flags
 		state:       newStateFlags(command, " (default the fee, or 0 on a devnet, or a predecessor's)"),
 		deposit:     numberFlag(command, "deposit", "funds to hold while the launch waits, to outbid another for its name or place"),
 	}
+	console.BlockGapFlag(command, &l.gap, "the ledger")
 	command.Flags().DurationVar(&l.wait, "wait", time.Minute, "how long to wait for approval and the first block; with 0, do not wait")
 	command.RunE = func(command *cobra.Command, args []string) error { return l.run(command.Context(), args[0]) }
 	return command
@@ -98,7 +100,7 @@ func (l *launch) prepare(ctx context.Context, name string) (request provider.New
 	if err != nil {
 		return request, nil, err
 	}
-	request = provider.NewLedger{Name: name, Deposit: *l.deposit, Terms: chain.Terms{
+	request = provider.NewLedger{Name: name, Deposit: *l.deposit, BlockGap: l.gap, Terms: chain.Terms{
 		Application: *l.application, Version: uint32(min(*l.version, math.MaxUint32)), Fee: *l.fee,
 	}}
 	if request.Terms.Version == 0 {
@@ -182,7 +184,7 @@ func (l *launch) enter(ctx context.Context, request provider.NewLedger) (*client
 		case record.State != provider.StateLaunching:
 			return nil, record, fmt.Errorf("the name %s is in use by a ledger that is %s; choose another", record.Name, record.State)
 		case record.FirstState == request.FirstState && record.FirstStateBytes == request.FirstStateBytes &&
-			record.Terms == request.Terms && waiting.StateTerms == request.StateTerms && record.Deposit >= request.Deposit:
+			record.Terms == request.Terms && waiting.StateTerms == request.StateTerms && waiting.BlockGap == request.BlockGap && record.Deposit >= request.Deposit:
 			l.p.Progress("This launch is entered already, so it carries on.")
 			return nil, record, nil
 		}

@@ -18,17 +18,20 @@ import (
 func (p *program) upgradeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "upgrade NAME",
-		Short: "Vote, as a validator, for a new version of a ledger's application, new prices or a new size limit",
+		Short: "Vote, as a validator, for a new version of a ledger's application, new prices, a new size limit or quick blocks",
 		Long:  "Install the version first: a node that lacks it stops when it comes into force.",
 		Example: `  harbor consumer upgrade quill --fee 2 --from v0
   harbor consumer upgrade tessel --state-limit 2048 --from v0
+  harbor consumer upgrade quill --block-gap 70ms --from v0
   harbor consumer upgrade bazaar --version 2 --at-height 5000 --from v0`,
 		Args: console.Arguments("NAME"),
 	}
 	version, fee := numberFlag(command, "version", "the application's new version"), numberFlag(command, "fee", "the new fee of each transaction")
 	state := newStateFlags(command, "")
 	force := command.Flags().Bool("force", false, forceUsage)
-	command.MarkFlagsOneRequired("version", "fee", "state-limit", "state-price")
+	var gap chain.Duration
+	console.BlockGapFlag(command, &gap, "the ledger")
+	command.MarkFlagsOneRequired("version", "fee", "state-limit", "state-price", "block-gap")
 
 	var record provider.Ledger
 	propose := func(ctx context.Context, args []string) (motion provider.Motion, err error) {
@@ -48,6 +51,12 @@ func (p *program) upgradeCommand() *cobra.Command {
 		if motion.Settings = state.changes(); motion.ChangesState() && p.isOnFirstRules(ctx, byID(record.ID)) {
 			return motion, fmt.Errorf("%s is on the first version of Harbor's rules, and would pass over the change; vote once its validators have upgraded", record.Name)
 		}
+		if command.Flags().Changed("block-gap") {
+			motion.Settings = append(motion.Settings, provider.SettingChange{Name: votes.BlockGap, Value: gap.String()})
+			if p.isBelowRules(ctx, byID(record.ID), chain.ProvenRules) {
+				return motion, fmt.Errorf("%s is on an older version of Harbor's rules, which has no quick blocks; vote once its validators have upgraded", record.Name)
+			}
+		}
 		return motion, nil
 	}
 	return p.voteCommand(command, propose, func(ctx context.Context, validator string) error {
@@ -64,6 +73,10 @@ func (p *program) upgradeCommand() *cobra.Command {
 
 // isOnFirstRules reports whether a ledger's nodes say that it has no state terms yet. Silence is no.
 func (p *program) isOnFirstRules(ctx context.Context, name string) bool {
+	return p.isBelowRules(ctx, name, chain.AssetRules)
+}
+
+func (p *program) isBelowRules(ctx context.Context, name string, rules uint32) bool {
 	brief, cancel := context.WithTimeout(ctx, offlineAfter)
 	defer cancel()
 	ledger, err := p.ledger(brief, name)
@@ -71,7 +84,7 @@ func (p *program) isOnFirstRules(ctx context.Context, name string) bool {
 		return false
 	}
 	status, err := ledger.Status(brief)
-	return err == nil && status.Rules == chain.FirstRules
+	return err == nil && status.Rules < rules
 }
 
 // stateFlags are the flags that bound and price a ledger's state.
@@ -120,4 +133,4 @@ func (s stateFlags) changes() (changes []provider.SettingChange) {
 }
 
 // stateFlagOf gives the flag that votes for each of those changes.
-var stateFlagOf = map[string]string{votes.StateLimit: "--state-limit", votes.StatePrice: "--state-price"}
+var stateFlagOf = map[string]string{votes.StateLimit: "--state-limit", votes.StatePrice: "--state-price", votes.BlockGap: "--block-gap"}

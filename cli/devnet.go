@@ -80,6 +80,7 @@ If the home already has a devnet, that one starts again with its data.`,
 	flags.IntVar(&start.Delegations, "delegations", start.Delegations, "delegations from those accounts")
 	flags.StringVar(&stake, "stake", "even", "how stake is spread: even or uneven")
 	flags.StringArrayVar(&changes, "set", nil, console.SettingsUsage)
+	console.BlockGapFlag(command, &start.BlockGap, "each consumer")
 	flags.BoolVar(&start.Detach, "detach", false, "return once it is ready, and leave it running")
 	return command
 }

@@ -886,6 +886,8 @@ type Genesis struct {
 	// A consumer's first limit on its state, or 0 for the default, and its price for each KiB.
 	StateLimitMib uint32 `protobuf:"varint,13,opt,name=state_limit_mib,json=stateLimitMib,proto3" json:"state_limit_mib,omitempty"`
 	StatePrice    uint64 `protobuf:"varint,14,opt,name=state_price,json=statePrice,proto3" json:"state_price,omitempty"`
+	// A consumer's first gap between quick blocks, or 0 if it makes none.
+	BlockGapMs    uint64 `protobuf:"varint,15,opt,name=block_gap_ms,json=blockGapMs,proto3" json:"block_gap_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1018,6 +1020,13 @@ func (x *Genesis) GetStatePrice() uint64 {
 	return 0
 }
 
+func (x *Genesis) GetBlockGapMs() uint64 {
+	if x != nil {
+		return x.BlockGapMs
+	}
+	return 0
+}
+
 var File_harbor_v1_chain_proto protoreflect.FileDescriptor
 
 const file_harbor_v1_chain_proto_rawDesc = "" +
@@ -1093,7 +1102,7 @@ const file_harbor_v1_chain_proto_rawDesc = "" +
 	"\x05Terms\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x10\n" +
-	"\x03fee\x18\x03 \x01(\x04R\x03fee\"\xe6\x03\n" +
+	"\x03fee\x18\x03 \x01(\x04R\x03fee\"\x88\x04\n" +
 	"\aGenesis\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x1b\n" +
 	"\tledger_id\x18\x02 \x01(\rR\bledgerId\x12\x12\n" +
@@ -1113,7 +1122,9 @@ const file_harbor_v1_chain_proto_rawDesc = "" +
 	"\x05rules\x18\f \x01(\rR\x05rules\x12&\n" +
 	"\x0fstate_limit_mib\x18\r \x01(\rR\rstateLimitMib\x12\x1f\n" +
 	"\vstate_price\x18\x0e \x01(\x04R\n" +
-	"statePriceB\x15Z\x13harbor/api/harborv1b\x06proto3"
+	"statePrice\x12 \n" +
+	"\fblock_gap_ms\x18\x0f \x01(\x04R\n" +
+	"blockGapMsB\x15Z\x13harbor/api/harborv1b\x06proto3"
 
 var (
 	file_harbor_v1_chain_proto_rawDescOnce sync.Once

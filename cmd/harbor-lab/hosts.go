@@ -46,6 +46,7 @@ genesis with no file to copy. Anyone who knows the seed holds every key, so keep
 	flags.IntVar(&f.Delegations, "delegations", f.Delegations, "how many delegations exist from the start")
 	flags.StringVar(&f.stake, "stake", "even", "how stake is spread: even or uneven")
 	flags.StringArrayVar(&f.settings, "set", nil, console.SettingsUsage)
+	console.BlockGapFlag(command, &f.BlockGap, "each consumer")
 	console.Require(command, "hosts", "seed", "genesis")
 	return command
 }

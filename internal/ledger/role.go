@@ -75,6 +75,8 @@ type Outcome struct {
 	NextProviderHeight uint64
 	// StateTerms are zero under the first rules.
 	StateTerms chain.StateTerms
+	// BlockGap is zero unless the ledger makes quick blocks.
+	BlockGap chain.Duration
 	Standing
 }
 

@@ -94,6 +94,10 @@ func (p *progress) takeNews(c *app.Context, update *chain.Update) {
 			if terms, carried := notice.StateTerms(); carried && c.Rules >= chain.AssetRules {
 				stateTermsCell.Set(c, terms)
 			}
+		case chain.NoticeBlockGap:
+			if gap, carried := notice.BlockGap(); carried && c.Rules >= chain.ProvenRules {
+				blockGapCell.Set(c, gap)
+			}
 		}
 	}
 }

@@ -6,7 +6,7 @@
 // and with it the lease. Each header acknowledges the P that has matured (maturity.go), and commits
 // to an outbox of evidence and downtime reports (outbox.go, evidence.go).
 //
-// A block in which nothing changes reads five small values, and decodes no validator set.
+// A block in which nothing changes reads six small values, and decodes no validator set.
 package consumer
 
 import (
@@ -57,6 +57,8 @@ var (
 	progressCell = app.NewCell[progress]("progress")
 	// stateTermsCell is written only from version 2 of the rules.
 	stateTermsCell = app.NewCell[chain.StateTerms]("state-terms")
+	// blockGapCell is written only once the ledger has had that term.
+	blockGapCell = app.NewCell[chain.Duration]("block-gap")
 )
 
 type role struct{}
@@ -87,6 +89,9 @@ func (role) Start(c *app.Context, genesis *chain.Genesis) (ledger.Outcome, error
 	progressCell.Set(c, p)
 	if c.Rules >= chain.AssetRules {
 		stateTermsCell.Set(c, genesis.StateTerms)
+	}
+	if genesis.BlockGap > 0 {
+		blockGapCell.Set(c, genesis.BlockGap)
 	}
 	return p.outcome(c, set), nil
 }
@@ -134,7 +139,7 @@ func (role) End(b *ledger.Block) ledger.Outcome {
 }
 
 func (p *progress) outcome(s app.State, nextSigners *chain.Set) ledger.Outcome {
-	return ledger.Outcome{NextSigners: nextSigners, NextProviderHeight: p.P.Height, StateTerms: stateTermsCell.Get(s), Standing: ledger.Standing{
+	return ledger.Outcome{NextSigners: nextSigners, NextProviderHeight: p.P.Height, StateTerms: stateTermsCell.Get(s), BlockGap: blockGapCell.Get(s), Standing: ledger.Standing{
 		MaturedThrough: p.MaturedThrough, Log: p.Outbox, LeaseEnd: p.leaseEnd(),
 		Retiring: p.Retiring, RetireAt: p.RetireAt, Settings: p.Settings, Terms: p.Terms,
 	}}

@@ -32,11 +32,15 @@ type NewLedger struct {
 	// HandoverHeight is the retired ledger's last block that the first state includes. Readers of events go on
 	// with the successor from there. It must be the height of that ledger's End, if one is recorded.
 	HandoverHeight uint64 `json:"handover_height,omitempty" codec:"added"`
+	// BlockGap, unless it is zero, has the ledger make quick blocks.
+	BlockGap chain.Duration `json:"block_gap,omitempty" codec:"added"`
 }
 
 // FirstRules is the version of Harbor's rules that the launch needs.
 func (n NewLedger) FirstRules() uint32 {
 	switch {
+	case n.BlockGap > 0:
+		return chain.ProvenRules
 	case n.HandoverHeight > 0:
 		return chain.FairRules
 	case n.StateTerms != chain.StateTerms{} || n.Succession != chain.Succession{}:
@@ -47,7 +51,7 @@ func (n NewLedger) FirstRules() uint32 {
 
 // Check refuses a launch that could never succeed.
 func (n NewLedger) Check() error {
-	if err := cmp.Or(chain.CheckName(n.Name), chain.CheckName(n.Terms.Application), n.StateTerms.Check()); err != nil {
+	if err := cmp.Or(chain.CheckName(n.Name), chain.CheckName(n.Terms.Application), n.StateTerms.Check(), chain.CheckBlockGap(n.BlockGap)); err != nil {
 		return err
 	}
 	switch {
@@ -74,6 +78,7 @@ func (n NewLedger) propose(c *app.Context, launcher chain.Address) (*ledgers.Rec
 		return nil, err
 	}
 	r.SetStateTerms(c, n.StateTerms)
+	r.SetBlockGap(c, n.BlockGap)
 	if n.Succession == (chain.Succession{}) {
 		return r, nil
 	}
@@ -122,6 +127,9 @@ func (b Ballot) Check() error { return cmp.Or(chain.CheckName(b.Validator), b.Mo
 
 // FirstRules is the version of Harbor's rules that the vote needs.
 func (b Ballot) FirstRules() uint32 {
+	if b.Motion.ChangesGap() {
+		return chain.ProvenRules
+	}
 	if b.Motion.ChangesState() {
 		return 2
 	}
@@ -228,13 +236,15 @@ func prepareTerms(c *app.Context, m Motion) (func(*news), error) {
 	}
 	terms, termsErr := m.Terms.Amend(r.Terms)
 	state, stateErr := m.AmendState(oldState)
-	if err := cmp.Or(termsErr, stateErr); err != nil {
+	oldGap := r.BlockGap(&c.View)
+	gap, gapErr := m.AmendGap(oldGap)
+	if err := cmp.Or(termsErr, stateErr, gapErr); err != nil {
 		return nil, app.ErrInvalid.Because("%v", err)
 	}
 	if err := checkStateLimit(c, state); err != nil && state.LimitMiB != oldState.LimitMiB {
 		return nil, err
 	}
-	if terms == r.Terms && state == oldState {
+	if terms == r.Terms && state == oldState && gap == oldGap {
 		return nil, nil
 	}
 	return func(n *news) {
@@ -244,6 +254,9 @@ func prepareTerms(c *app.Context, m Motion) (func(*news), error) {
 		}
 		if state != oldState {
 			notices = append(notices, r.ChangeStateTerms(c, state))
+		}
+		if gap != oldGap {
+			notices = append(notices, r.ChangeBlockGap(c, gap))
 		}
 		if r.ID != chain.ProviderID {
 			n.notices = append(n.notices, notices...)

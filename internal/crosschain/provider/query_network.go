@@ -199,6 +199,8 @@ var LedgerQuery = app.NewQuery("ledger", func(v *app.View, request LedgerRequest
 type LedgerDetail struct {
 	Ledger
 	StateTerms chain.StateTerms `json:"state_terms"`
+	// BlockGap is 0 unless the ledger makes quick blocks.
+	BlockGap chain.Duration `json:"block_gap,omitempty"`
 	// ProviderRules is the version of Harbor's rules that the provider is on, and a launch starts on.
 	ProviderRules uint32 `json:"provider_rules"`
 	// Contested means that the ledger is launching, and that another launch may have waited under its
@@ -219,7 +221,7 @@ var LedgerDetailQuery = app.NewQuery("ledger-detail", func(v *app.View, request 
 	return LedgerDetail{
 		Ledger:     describeLedger(v, r, ledgers.DeadlinesUnder(v, settingsOf(v))),
 		StateTerms: r.StateTerms(v), ProviderRules: v.Rules, Contested: r.State == StateLaunching && r.IsContested(v),
-		Succession: ledgers.SuccessionOf(v, r.ID),
+		Succession: ledgers.SuccessionOf(v, r.ID), BlockGap: r.BlockGap(v),
 	}, nil
 })
 

@@ -26,6 +26,8 @@ type Options struct {
 	// Uneven spreads stake as real networks do: the top 20 of 150 validators hold about 60%.
 	Uneven   bool           `json:"uneven"`
 	Settings chain.Settings `json:"settings"`
+	// BlockGap, unless it is zero, has the first consumers make quick blocks.
+	BlockGap chain.Duration `json:"block_gap,omitempty"`
 }
 
 // DefaultOptions are those of `harbor devnet up`.

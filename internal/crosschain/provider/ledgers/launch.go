@@ -118,6 +118,7 @@ func (r *Record) lapse(c *app.Context) error {
 	if c.Rules >= chain.FairRules {
 		handovers.Delete(c, r.ID)
 	}
+	r.forgetBlockGap(c)
 	c.Emit(chain.Event{Kind: EventLapsed, Subject: r.Name})
 	return r.endWait(c)
 }
@@ -184,7 +185,7 @@ func (r *Record) RecordGenesis(c *app.Context, set *chain.Set, updates chain.Log
 	genesis := chain.Genesis{
 		Domain: chain.Domain{Ledger: r.ID}, Name: r.Name, Slot: r.Slot, Time: c.Time, ProviderHeight: c.Height,
 		Updates: updates, Validators: set.Members(), Settings: *settings, Terms: r.Terms, FirstState: r.Bid.FirstState,
-		StateTerms: r.StateTerms(c),
+		StateTerms: r.StateTerms(c), BlockGap: r.BlockGap(&c.View),
 	}
 	genesis.StartOn(c.Rules)
 	geneses.Set(c, r.ID, genesis)

@@ -59,8 +59,9 @@ func (m Motion) Check() error {
 	case m.Terms != nil && m.Terms.Fee != nil && *m.Terms.Fee > chain.MaxAmount:
 		return fmt.Errorf("the fee is over the limit of %d", chain.MaxAmount)
 	case m.ChangesState():
-		_, err := m.AmendState(chain.StateTerms{})
-		return err
+		_, stateErr := m.AmendState(chain.StateTerms{})
+		_, gapErr := m.AmendGap(0)
+		return errors.Join(stateErr, gapErr)
 	}
 	return m.setAll(new(chain.Settings))
 }
