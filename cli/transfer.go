@@ -284,6 +284,8 @@ func (p *program) receiptOf(ctx context.Context, ledgerName, idText string) (*cl
 		return nil, fmt.Errorf("transaction %v is %s on %v, but %s", id, found.Status, ledger, found.caveat())
 	case found.Status == api.StatusExpired:
 		return nil, fmt.Errorf("transaction %v has expired on %v, so no transfer has left it; check --ledger", id, ledger)
+	case found.Status == client.StatusVoid:
+		return nil, fmt.Errorf("no transfer has left %v with transaction %v: %w", ledger, id, client.ErrVoid)
 	case found.Receipt == nil:
 		return nil, fmt.Errorf("transaction %v is %s on %v, which is not final, so do not send the funds afresh; check --ledger, and see `harbor tx show`", id, found.Status, ledger)
 	case !found.Receipt.Succeeded():

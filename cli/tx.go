@@ -140,6 +140,7 @@ func (p *program) txShowCommand() *cobra.Command {
 		Short: "Show whether a transaction succeeded, failed, is pending or has expired",
 		Long: `Show where a transaction stands. Succeeded, failed and expired are proven and final.
 Undone means that a successor took over from an earlier block, and lacks what it did.
+Void means that validators ended the ledger without it, and no node shows whether a block that they gave up held it.
 Unchecked means that it succeeded, but the ledger has stopped and the provider cannot be asked about that.
 After pending or unknown it may still be saved, so do not sign it afresh yet.
 On a retired ledger, unknown comes at once, with the last block that is proven not to hold it.`,

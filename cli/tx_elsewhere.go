@@ -98,7 +98,7 @@ func (e elsewhere) run(ctx context.Context) (unchecked []chain.LedgerID, _ error
 			return nil, e.savedOn(r, found[i].Undone)
 		case shared != "" && e.id.Expiry() < launched && r.ID < e.asked.Domain().Ledger:
 			doubt = fmt.Errorf("the transaction is older than %v, when ledger %d had %s; ask with --ledger %[2]d, and do not sign it afresh yet", e.asked, r.ID, shared)
-		case e.isOpen, isAnswered && found[i].Status == api.StatusExpired:
+		case e.isOpen, isAnswered && (found[i].Status == api.StatusExpired || found[i].Status == client.StatusVoid):
 		case shared != "":
 			doubt = cmp.Or(doubt, fmt.Errorf("the transaction is not on %v, but ledger %d has had %s too, and cannot rule it out; "+
 				"ask with --ledger %[2]d, and do not sign it afresh yet", e.asked, r.ID, shared))

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"harbor/api"
+	"harbor/api/harborv1"
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
@@ -79,7 +81,7 @@ func TestAProfileThatSawABlockWhichAVoteGaveUpCanStillRead(t *testing.T) {
 
 	found, err := connect().Open("quill", 1, 1).Transaction(t.Context(), w.saved.ID, 0)
 	require.NoError(t, err)
-	require.Equal(t, api.StatusExpired, found.Status)
+	require.Equal(t, client.StatusVoid, found.Status)
 	_, end, err := readEvents(t, connect().Open("quill", 1, 1), client.EventFilter{OneLedger: true})
 	require.NoError(t, err)
 	require.Equal(t, kept+1, end.Height)
@@ -104,4 +106,56 @@ func TestNoQueryIsAnsweredFromABlockWhichAVoteGaveUp(t *testing.T) {
 	_, err = through(w.good.URL).QueryUnverified(t.Context(), "supply", []byte("{}"))
 	require.ErrorContains(t, err, "was undone")
 	require.Zero(t, w.paid(through(w.good.URL, w.bad.URL)))
+}
+
+func TestWithoutTheProviderNoQueryIsAnsweredAfterALeaseHasEnded(t *testing.T) {
+	w := newRetiredWorld(t)
+	w.Edit(func(n *ledgertest.Network) { n.VoteEnd("quill", w.last-1) })
+	w.provider.Kill()
+	quill := w.connect(w.profile(), client.Options{Patience: time.Second}).Open("quill", 1, 1).At(w.good.URL)
+	answer, err := client.Query(t.Context(), quill, app.Balance, app.BalanceRequest{Account: bob})
+	require.ErrorIs(t, err, client.ErrUnknownStanding)
+	require.Zero(t, answer)
+	_, err = quill.QueryUnverified(t.Context(), "supply", []byte("{}"))
+	require.ErrorIs(t, err, client.ErrUnknownStanding)
+}
+
+func TestASlowClockOrALiarGetsNoAnswerFromABlockWhichAVoteGaveUp(t *testing.T) {
+	w := newRetiredWorld(t)
+	var last chain.Time
+	w.Edit(func(n *ledgertest.Network) {
+		last = n.Consumer("quill").Head().Time
+		n.VoteEnd("quill", w.last-1)
+	})
+	balanceAt := func(clock func() time.Time) error {
+		c := w.connect(w.profile(), client.Options{})
+		c.SetClock(clock)
+		_, err := client.Query(t.Context(), c.Open("quill", 1, 1).At(w.good.URL), app.Balance, app.BalanceRequest{Account: bob})
+		return err
+	}
+	require.ErrorContains(t, balanceAt(last.Std), "was undone")
+
+	for _, leaseEnd := range []chain.Time{0, chain.EndOfTime} {
+		w.good.Lie(func(answer proto.Message) {
+			if response, ok := answer.(*harborv1.QueryResponse); ok {
+				response.LeaseEndMs, response.NodeTimeMs = uint64(leaseEnd), uint64(min(leaseEnd, last))
+			}
+		})
+		require.ErrorContains(t, balanceAt(time.Now), "was undone")
+	}
+}
+
+func TestAPaymentThatAVoteMayHaveUndoneIsVoidAndNeverExpired(t *testing.T) {
+	w := newRetiredWorld(t)
+	w.Edit(func(n *ledgertest.Network) { n.VoteEnd("quill", w.bad.Blocks().Last()) })
+
+	// The lagging node shows the same of a payment that was saved, and of one that never was.
+	for _, tx := range []*chain.Tx{w.saved, w.lost} {
+		require.Equal(t, client.StatusVoid, w.lookUp(w.bad, tx).Status)
+		_, err := w.through(w.bad).Send(t.Context(), tx)
+		require.ErrorIs(t, err, client.ErrVoid)
+		require.NotErrorIs(t, err, client.ErrExpired)
+	}
+	require.Equal(t, client.StatusUndone, w.lookUp(w.good, w.saved).Status)
+	require.Equal(t, api.StatusExpired, w.lookUp(w.bad, w.expiringAt(w.retiredAt.Add(chain.MaxTxLifetime)+1)).Status)
 }

@@ -17,10 +17,24 @@ func ValidFrom(id chain.TxID) chain.Time {
 	return id.Expiry() - min(id.Expiry(), chain.Time(chain.MaxTxLifetime))
 }
 
-// settle decides each id that a final block has outlived: the map holds its receipt, or nil if it
-// expired. No node's word counts, or one lie could make a user pay twice. An error is about the ids
-// that the map lacks. For those, askRetirement may show that no block will come.
-func (l *Ledger) settle(ctx context.Context, ids []chain.TxID, askRetirement func(context.Context) *retirement) (found map[chain.TxID]*Receipt, _ error) {
+// A verdict is a transaction's receipt, or else why it has none that counts: ErrExpired or ErrVoid.
+type verdict struct {
+	receipt *Receipt
+	absence error
+}
+
+// verdictOf is for the result of a search of every block that could hold a transaction.
+func verdictOf(receipt *Receipt) verdict {
+	if receipt == nil {
+		return verdict{absence: ErrExpired}
+	}
+	return verdict{receipt: receipt}
+}
+
+// settle decides each id that a final block has outlived. No node's word counts, or one lie could make a user pay
+// twice. An error is about the ids that the map lacks. For those, askRetirement may show that no block will come.
+func (l *Ledger) settle(ctx context.Context, ids []chain.TxID, askRetirement func(context.Context) *retirement) (map[chain.TxID]verdict, error) {
+	var found map[chain.TxID]*Receipt
 	newest, unread := l.header(ctx, 0)
 	if unread == nil {
 		outlived := slices.DeleteFunc(slices.Clone(ids), func(id chain.TxID) bool { return id.Expiry() >= newest.Header.Time })
@@ -31,7 +45,11 @@ func (l *Ledger) settle(ctx context.Context, ids []chain.TxID, askRetirement fun
 			return l.settleRetired(ctx, r, ids, newest, unread)
 		}
 	}
-	return found, unread
+	settled := map[chain.TxID]verdict{}
+	for id, receipt := range found {
+		settled[id] = verdictOf(receipt)
+	}
+	return settled, unread
 }
 
 // search maps each id to its receipt, or to nil if no block up to newest holds it. It reads the

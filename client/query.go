@@ -1,16 +1,10 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
 
-	"harbor/api/harborv1"
 	"harbor/app"
-	"harbor/chain"
-	"harbor/client/internal/nodes"
 	"harbor/client/internal/verify"
 )
 
@@ -23,6 +17,7 @@ type Answer[T any] = verify.Answer[T]
 
 // Query runs a query on the newest state. A node sends a proof of what the query reads, and the
 // query runs here, over that proof. So its own errors, such as app.ErrNotFound, are proven too.
+// A consumer that has halted may have ended at an earlier block. If the provider does not say, the error is ErrUnknownStanding.
 func Query[Request, Value any](ctx context.Context, l *Ledger, query *app.Query[Request, Value], request Request) (Answer[Value], error) {
 	if err := l.ready(ctx); err != nil {
 		return Answer[Value]{}, err
@@ -54,29 +49,8 @@ func (l *Ledger) QueryJSON(ctx context.Context, query app.AnyQuery, request []by
 // QueryUnverified takes a node's word for the answer. It is for a caller that lacks the
 // application's code, without which there is nothing to run over a proof.
 func (l *Ledger) QueryUnverified(ctx context.Context, name string, request []byte) (Answer[json.RawMessage], error) {
-	return fromKeptBlock(ctx, l, func() (Answer[json.RawMessage], error) { return l.queryUnverified(ctx, name, request) })
-}
-
-func (l *Ledger) queryUnverified(ctx context.Context, name string, request []byte) (Answer[json.RawMessage], error) {
-	message := &harborv1.QueryRequest{Name: name, RequestJson: string(request), MinHeight: l.Seen()}
-	response, err := ask(ctx, l, func(ctx context.Context, n *nodes.Node) (*harborv1.QueryResponse, error) {
-		// Without a header, nothing else would show that the port has passed to another ledger.
-		if _, err := l.pool.Status(ctx, n); err != nil {
-			return nil, err
-		}
-		response, err := n.Service().Query(ctx, message)
-		if err == nil && (response.Height < message.MinHeight || response.Failure == "" && !json.Valid([]byte(response.AnswerJson))) {
-			return nil, errors.New("it sent an old or malformed answer")
-		}
-		return response, cmp.Or(err, l.verifier.CheckCounts(response.GetHeight()))
-	})
-	if err != nil {
+	if err := l.ready(ctx); err != nil {
 		return Answer[json.RawMessage]{}, err
 	}
-	answer := Answer[json.RawMessage]{Height: response.Height, Time: chain.Time(response.TimeMs)}
-	if response.Failure != "" {
-		return answer, fmt.Errorf("%.400s (%.32s)", response.Detail, response.Failure)
-	}
-	answer.Value = json.RawMessage(response.AnswerJson)
-	return answer, nil
+	return fromKeptBlock(ctx, l, func() (Answer[json.RawMessage], error) { return l.verifier.QueryUnverified(ctx, name, request) })
 }

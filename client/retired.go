@@ -50,6 +50,8 @@ type retirement struct {
 	// last is the last block that counts, if hasEnded.
 	last     uint64
 	hasEnded bool
+	// isClosed means that a quorum has signed that no block follows last. A vote or a takeover only gives such blocks up.
+	isClosed bool
 }
 
 // retirement returns nil unless the provider proves one. That decides nothing: it leaves a transaction open.
@@ -75,41 +77,57 @@ func (l *Ledger) quickRetirement(ctx context.Context) *retirement {
 	return l.retirement(ctx)
 }
 
-// rulesOut reports whether no block that counts can hold a transaction that was not found. Either it became valid
-// only after every lease had ended, or the search reached the last block that the provider has recorded. It must have
-// expired as well: an id does not name its ledger, and the right one could still save it.
-func (r *retirement) rulesOut(id chain.TxID) bool {
-	return (r.isLast || ValidFrom(id) > r.At) && id.Expiry() < r.asOf
+// absenceOf returns the final answer for a transaction that was not found, or nil. It must have expired by the provider's
+// time as well: an id does not name its ledger, and the right one could still save it.
+func (r *retirement) absenceOf(id chain.TxID) error {
+	switch {
+	case id.Expiry() >= r.asOf:
+		return nil
+	case ValidFrom(id) > r.At, r.isLast && r.isClosed:
+		return ErrExpired
+	case r.isLast:
+		return ErrVoid
+	}
+	return nil
 }
 
 // settleRetired is settle on a retired ledger. unread is why its blocks cannot be searched, if that is known.
-func (l *Ledger) settleRetired(ctx context.Context, r *retirement, ids []chain.TxID, newest *Header, unread error) (map[chain.TxID]*Receipt, error) {
+func (l *Ledger) settleRetired(ctx context.Context, r *retirement, ids []chain.TxID, newest *Header, unread error) (map[chain.TxID]verdict, error) {
 	// Without the provider's answer the ids only stay open.
 	if fate, err := l.tracker.Glimpse(ctx); err == nil {
 		r.last, r.hasEnded = fate.Value.Last()
+		r.isClosed = fate.Value.End != nil && fate.Value.End.By == provider.EndedByClosings
 	}
-	if unread == nil && newest.Header.Height < r.last {
-		newest, unread = l.verifier.Highest(ctx)
+	if unread == nil && (newest.Header.Height < r.last || r.hasEnded && !r.isClosed) {
+		newest, unread = l.verifier.Furthest(ctx)
 	}
 	var found map[chain.TxID]*Receipt
 	if unread == nil {
 		found, unread = l.search(ctx, ids, newest)
+	}
+	// A node may show the header of an undone block, and withhold its results. The blocks that count still decide.
+	if unread != nil && newest != nil && r.last > 0 && newest.Header.Height > r.last {
+		if newest, unread = l.verifier.Header(ctx, r.last); unread == nil {
+			found, unread = l.search(ctx, ids, newest)
+		}
 	}
 	return r.decide(ids, newest, found, unread)
 }
 
 // decide settles ids by what a search up to newest found, or without it if it failed with unread. Its
 // error is the *Retired for the ids left open.
-func (r *retirement) decide(ids []chain.TxID, newest *Header, found map[chain.TxID]*Receipt, unread error) (map[chain.TxID]*Receipt, error) {
+func (r *retirement) decide(ids []chain.TxID, newest *Header, found map[chain.TxID]*Receipt, unread error) (map[chain.TxID]verdict, error) {
 	var searchedTo chain.Time
 	if r.Unread = unread; unread == nil {
 		r.Searched, searchedTo = newest.Header.Height, newest.Header.Time
 	}
 	r.isLast = r.hasEnded && r.Searched >= r.last
-	settled := map[chain.TxID]*Receipt{}
+	settled := map[chain.TxID]verdict{}
 	for _, id := range ids {
-		if found[id] != nil || id.Expiry() < searchedTo || r.rulesOut(id) {
-			settled[id] = found[id]
+		if found[id] != nil || id.Expiry() < searchedTo {
+			settled[id] = verdictOf(found[id])
+		} else if absence := r.absenceOf(id); absence != nil {
+			settled[id] = verdict{absence: absence}
 		}
 	}
 	return settled, &r.Retired

@@ -41,7 +41,7 @@ func (u *Undecided) Error() string {
 func (u *Undecided) Unwrap() error { return u.Cause }
 
 // Send hands in a transaction and returns its verified receipt, also if the transaction failed. The
-// errors that tell its fate are ErrExpired, ErrAfterFailed, *Undone, *Refusal and *Undecided; after any
+// errors that tell its fate are ErrExpired, ErrAfterFailed, ErrVoid, *Undone, *Refusal and *Undecided; after any
 // other, this call gave it to no node. It may still be saved by an earlier one, as on the ledger that it was signed for.
 func (l *Ledger) Send(ctx context.Context, tx *chain.Tx) (*Receipt, error) {
 	type outcome struct {

@@ -175,7 +175,7 @@ func (s *Sender) finish(f *flight, receipt *Receipt, err error) {
 // unlessForeign withholds a final no from a transaction that may be saved on another network. Only its
 // signature tells that, which costs too much to check for each that is sent.
 func (l *Ledger) unlessForeign(tx *chain.Tx, outcome error) error {
-	if !errors.Is(outcome, ErrExpired) && !errors.Is(outcome, ErrAfterFailed) {
+	if !errors.Is(outcome, ErrExpired) && !errors.Is(outcome, ErrVoid) && !errors.Is(outcome, ErrAfterFailed) {
 		return outcome
 	}
 	own, err := chain.ParseTx(l.domain.Network, tx.Raw)
@@ -250,16 +250,14 @@ func (s *Sender) settle(ids []chain.TxID) {
 	var concluded []conclusion
 	for _, id := range ids {
 		f := s.flights[id]
-		receipt, final := settled[id]
+		verdict, final := settled[id]
 		switch {
 		case f == nil:
-		case receipt != nil:
-			concluded = append(concluded, conclusion{f, receipt, nil})
-		case final && f.lapsed != nil && !isOverdue(id, now):
+		case verdict.absence != nil && f.lapsed != nil && !isOverdue(id, now):
 			// The refusal names the clock that is wrong.
-			concluded = append(concluded, conclusion{f, nil, fmt.Errorf("%.400s: %w", f.lapsed.Detail, ErrExpired)})
+			concluded = append(concluded, conclusion{f, nil, fmt.Errorf("%.400s: %w", f.lapsed.Detail, verdict.absence)})
 		case final:
-			concluded = append(concluded, conclusion{f, nil, ErrExpired})
+			concluded = append(concluded, conclusion{f, verdict.receipt, verdict.absence})
 		case ended || min(now.Sub(f.started), now.Sub(id.Expiry().Std())) > s.ledger.client.options.Patience:
 			concluded = append(concluded, conclusion{f, nil, &Undecided{id, cmp.Or(err, orTheClock(errNoBlocks))}})
 		}

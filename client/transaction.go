@@ -15,7 +15,7 @@ import (
 
 // A Transaction is where one transaction stands.
 type Transaction struct {
-	// Status is proven and final if it is api.StatusSucceeded, StatusFailed, StatusExpired or StatusUndone.
+	// Status is proven and final if it is api.StatusSucceeded, StatusFailed, StatusExpired, StatusUndone or StatusVoid.
 	// StatusPending and StatusUnknown are the word of a few nodes. StatusUnchecked becomes succeeded or undone.
 	Status string
 	// Receipt and Tx are set, and proven, if the transaction is saved.
@@ -37,7 +37,7 @@ func (l *Ledger) Transaction(ctx context.Context, id chain.TxID, wait time.Durat
 		return nil, err
 	}
 	found, err := l.findFate(ctx, id, wait)
-	if err == nil && found.Status == api.StatusExpired {
+	if err == nil && (found.Status == api.StatusExpired || found.Status == StatusVoid) {
 		err = l.checkNoNamesakeHolds(ctx, id)
 	}
 	if err != nil {
@@ -133,11 +133,13 @@ func rankTransaction(t *Transaction) (uint64, bool) {
 // proveFate reads the blocks, since no node's word that a transaction is absent counts.
 func (l *Ledger) proveFate(ctx context.Context, id chain.TxID) (*Transaction, error) {
 	settled, err := l.settle(ctx, []chain.TxID{id}, l.retirement)
-	receipt, final := settled[id]
+	verdict, final := settled[id]
 	retired, ended := errors.AsType[*Retired](err)
 	switch {
-	case receipt != nil:
-		return l.savedTransaction(ctx, receipt)
+	case verdict.receipt != nil:
+		return l.savedTransaction(ctx, verdict.receipt)
+	case errors.Is(verdict.absence, ErrVoid):
+		return &Transaction{Status: StatusVoid}, nil
 	case final:
 		return &Transaction{Status: api.StatusExpired}, nil
 	case ended && retired.Unread != nil:

@@ -7,11 +7,20 @@ import (
 
 	"harbor/client/internal/nodes"
 	"harbor/client/internal/standing"
+	"harbor/client/internal/verify"
 	"harbor/internal/crosschain/provider"
 )
 
 // StatusUndone is the status of a transaction that succeeded in a block which its ledger's successor lacks.
 const StatusUndone = "undone"
+
+// StatusVoid is the status of a transaction for which ErrVoid holds.
+const StatusVoid = "void"
+
+// ErrVoid is a proven and final no: validators have ended the ledger, and no block up to that end holds the transaction.
+// A block that they gave up may have held it, and no node in reach shows whether one did. It is safe to sign afresh.
+var ErrVoid = errors.New("the transaction is void: validators ended its ledger without it, so no receipt of it counts; " +
+	"it is safe to send a new one to a successor")
 
 // StatusUnchecked is the status of a transaction that succeeded, while ErrUnchecked holds. It is not final.
 const StatusUnchecked = "unchecked"
@@ -82,15 +91,18 @@ func despiteUndone[T any](ctx context.Context, l *Ledger, read func() (T, error)
 	return read()
 }
 
-// fromKeptBlock repeats a query that was answered from an undone block, as by a follower that has not heard of the
-// ledger's end. It is a plain read, so it asks the provider only about an answer that seems old, and goes on without it.
+// fromKeptBlock gives an answer only from a block that counts. A follower may not have heard of its ledger's end, and
+// answer from a later block. That takes a question to the provider, but only once the block's lease has ended.
 func fromKeptBlock[Value any](ctx context.Context, l *Ledger, query func() (Answer[Value], error)) (Answer[Value], error) {
 	answer, err := despiteUndone(ctx, l, query)
-	if answer.Height == 0 || l.verifier.IsProvider() || l.client.verifier.SeemsRecent(answer.Time) {
+	if answer.Height == 0 || l.verifier.IsProvider() || verify.IsLeased(answer) {
 		return answer, err
 	}
-	if _, _ = nodes.Briefly(ctx, l.tracker.Glimpse); l.verifier.CheckCounts(answer.Height) == nil {
-		return answer, err
+	if unknown := l.tracker.FindEnd(ctx); unknown != nil {
+		return Answer[Value]{}, fmt.Errorf("the answer is from block %d, which may have been undone: %w", answer.Height, unknown)
 	}
-	return query()
+	if l.verifier.CheckCounts(answer.Height) != nil {
+		return query()
+	}
+	return answer, err
 }

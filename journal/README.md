@@ -102,6 +102,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [fresh-proof](fresh-proof.md) | A node that has been out of touch is current again only by evidence that cannot be old |
 | [proof-of-standing](proof-of-standing.md) | A client's nonce proves which block is the newest, with no clock |
 | [clients-on-standing](clients-on-standing.md) | Which calls of the Go client wait for that proof |
+| [answers-about-blocks-given-up](answers-about-blocks-given-up.md) | The status `void`, and why every answer to a query carries its lease |
 | [typescript-on-standing](typescript-on-standing.md) | The same in TypeScript, whose readers of stored records are generated from the Go types |
 | [leaving-an-entry-node](leaving-an-entry-node.md) | A client stays with a node while its heartbeats say that it is alive and current |
 | [ordered-series](ordered-series.md) | A series starts with 64 transactions under way, and adds one for each success |

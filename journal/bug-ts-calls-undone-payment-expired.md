@@ -1,5 +1,7 @@
 # TypeScript calls an undone payment expired
 
+**Closed.** See [answers about blocks that were given up](answers-about-blocks-given-up.md).
+
 **Found by.** An independent tester (a model), on a devnet whose validators voted to end a ledger below a block that held a payment.
 
 **How it showed.** The payment's bytes were sent again. Go said that its block was undone. TypeScript threw `ExpiredError`, which says that it was never saved.

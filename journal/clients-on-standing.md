@@ -87,7 +87,7 @@ An independent tester (a model) then found three faults. Each now has a test tha
 - A profile that has seen nothing since rules 4, and reaches only liars, can still be given an old block as a node's word. The command says that it is unproven. This goes with the adapter.
 - A query can be answered from an undone block only if the provider is silent for a moment, or a slow clock makes that block seem recent. At first any such answer was taken, as true at its height. A tester then
   saw a verified balance gain a payment that a vote had given up. Now an answer that seems old makes both clients read the provider's record, and pass over nodes that are past the end. Waiting for a proof would
-  close the gap, but a halted ledger could then not be read while the provider is down.
+  close the gap, but a halted ledger could then not be read while the provider is down. ([Since mended](answers-about-blocks-given-up.md), at that price.)
 - A block that was prepared before a halt can become final much later. If validators who missed a retirement do that just as a client asks, it takes the ledger for running.
 
 ## Behind a proxy, and the default fee

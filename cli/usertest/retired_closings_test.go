@@ -23,16 +23,16 @@ func (sh shell) lastPayment() string {
 	return sh.json("pay --ledger quill --from alice --to bob --amount 2 --sign-only --expires-in 2s")["id"].(string)
 }
 
-func (sh shell) awaitFinal(id string) {
+func (sh shell) awaitFinal(id, status string) {
 	sh.Helper()
 	path := filepath.Join(sh.TempDir(), "state")
-	sh.await("the export is final, and the payment expired", func() bool {
+	sh.await("the export is final, and the payment "+status, func() bool {
 		export, _, err := sh.try("--json consumer export quill --out", path)
 		if err != nil || sh.parse(export)["final"] != true {
 			return false
 		}
 		shown, _, _ := sh.try("--json tx show --ledger quill", id)
-		return shown != "" && sh.parse(shown)["status"] == "expired"
+		return shown != "" && sh.parse(shown)["status"] == status
 	})
 }
 
@@ -69,11 +69,11 @@ func TestOneNodeProvesThatARetiredLedgerIsClosedAlsoAloneAfterARestart(t *testin
 	t.Parallel()
 	sh := startDevnet(t, "--consumers 1"+briefPeriods)
 	id, user := sh.lastPayment(), sh.seeingOnly("v0")
-	user.awaitFinal(id)
+	user.awaitFinal(id, "expired")
 
 	sh.control(supervisor.Control.Hold, "quill")
 	require.NoError(t, devnet.Control(sh.home, "v0").Release(t.Context(), "quill"))
-	user.awaitFinal(id)
+	user.awaitFinal(id, "expired")
 	sh.refuse("refused (halted)", "pay --ledger quill --from alice --to bob --amount 1")
 }
 
@@ -92,7 +92,7 @@ func TestAVoteEndsALedgerThatHasLostHalfItsValidators(t *testing.T) {
 	sh.vote(fmt.Sprint("consumer end quill --force --height ", last))
 	require.Subset(t, sh.awaitEnd("quill"), object{"height": float64(last), "by": "vote"})
 	require.Contains(t, sh.run("consumer show quill"), fmt.Sprintf("at block %d, by a vote", last))
-	sh.awaitFinal(id)
+	sh.awaitFinal(id, "void")
 
 	state := filepath.Join(t.TempDir(), "state")
 	sh.control(supervisor.Control.Hold, "quill")
@@ -138,16 +138,16 @@ func TestARetiredLedgerStaysClosedAfterItsValidatorsHaveDestroyedTheirKeys(t *te
 	t.Parallel()
 	sh := startDevnet(t, "--consumers 1 --set block_interval=200ms --set maturity_period=1s --set trust_period=6s --set unbonding_period=8s")
 	id := sh.lastPayment()
-	sh.awaitFinal(id)
+	sh.awaitFinal(id, "expired")
 	sh.replaceSigners()
 	// This node has run since before the rotations.
-	sh.seeingOnly("v3").awaitFinal(id)
+	sh.seeingOnly("v3").awaitFinal(id, "expired")
 	for i := range 3 {
 		operator := shell{t, devnet.ValidatorHome(sh.home, devnet.Name(i))}
 		require.NoError(t, os.Remove(operator.home.Path("signing", "1.key")))
 		operator.run("validator restart --ledger quill")
 	}
-	sh.awaitFinal(id)
+	sh.awaitFinal(id, "expired")
 	require.False(t, sh.report("v0").WrongKey)
 }
 

@@ -172,10 +172,11 @@ func TestStatusSucceedsWhateverIsHaltedOrDown(t *testing.T) {
 	require.Equal(t, "stalled", sh.status("provider")["state"])
 	sh.refuse("ask for ledger 1", "balance bob --ledger quill")
 	sh.refuse("halted", "pay --ledger 1 --from alice --to bob --amount 1")
-	require.EqualValues(t, 1_000_000_000, sh.balance("bob", "1"))
+	sh.refuse("may have been undone", "balance bob --ledger 1")
 
 	sh.control(supervisor.Control.Release, "provider")
 	becomes("quill", "running")
+	require.EqualValues(t, 1_000_000_000, sh.balance("bob", "1"))
 	sh.run("devnet down")
 	require.Equal(t, "stalled", sh.status("quill")["state"])
 	require.Contains(t, sh.run("pay --ledger quill --from alice --to bob --amount 1 --sign-only"), `"transaction"`)

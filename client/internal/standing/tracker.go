@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/client/internal/nodes"
 	"harbor/client/internal/verify"
 	"harbor/internal/crosschain/provider"
 )
@@ -132,10 +133,15 @@ func (t *Tracker) since(then time.Time) time.Duration {
 // Fate returns the ledger's fate, by a proof that may have been kept. That of a ledger on its way out is not
 // reused, since a takeover could follow it at any moment.
 func (t *Tracker) Fate(ctx context.Context) (Fate, error) {
-	if fate, isKept := t.kept(); isKept && (fate.Successor != nil || fate.State != provider.StateRetiring && !fate.IsRetired()) {
+	if fate, isKept := t.lasting(); isKept {
 		return fate, nil
 	}
 	return t.join().Fate(ctx)
+}
+
+func (t *Tracker) lasting() (Fate, bool) {
+	fate, isKept := t.kept()
+	return fate, isKept && (fate.Successor != nil || fate.State != provider.StateRetiring && !fate.IsRetired())
 }
 
 // Recheck is Fate for the later steps of one long call, for which any kept proof will do.
@@ -171,4 +177,17 @@ func (t *Tracker) Glimpse(ctx context.Context) (verify.Answer[Fate], error) {
 		t.ledger.EndAt(last)
 	}
 	return verify.Answer[Fate]{Value: fate, Height: answer.Height, Time: answer.Time}, err
+}
+
+// FindEnd has the ledger know its last block that counts, or proves that the provider names none.
+func (t *Tracker) FindEnd(ctx context.Context) error {
+	if _, isKept := t.lasting(); isKept || t.ledger.HasEnded() {
+		return nil
+	}
+	// An end is for ever, so only its absence needs a date.
+	if _, _ = nodes.Briefly(ctx, t.Glimpse); t.ledger.HasEnded() {
+		return nil
+	}
+	_, err := t.Fate(ctx)
+	return err
 }

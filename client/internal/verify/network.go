@@ -127,6 +127,9 @@ func (l *Ledger) Seen() uint64 {
 // EndAt takes the ledger's last block that counts. No node need have a later one.
 func (l *Ledger) EndAt(height uint64) { l.seen.end.Store(&height) }
 
+// HasEnded reports whether EndAt has been called.
+func (l *Ledger) HasEnded() bool { return l.seen.end.Load() != nil }
+
 // CheckCounts refuses a node's answer from a block that is known to be past the ledger's end.
 func (l *Ledger) CheckCounts(height uint64) error {
 	if end := l.seen.end.Load(); end != nil && height > *end && !l.takesUndone {

@@ -19,6 +19,8 @@ var ErrOutdated = errors.New("this program's application is out of date")
 type outcome[Value any] struct {
 	Answer[Value]
 	failure error
+	// leaseEnd is 0 if the proof does not show it.
+	leaseEnd chain.Time
 }
 
 // runOverProof runs a query over the part of a block's state that a node's proof shows.
@@ -34,6 +36,12 @@ func runOverProof[Value any](
 		return o, errors.New("its proof lacks the version of the rules")
 	}
 	o.Height, o.Time = header.Height, header.Time
+	// Only under earlier rules may the node be of release 0.3.0, which leaves the lease out. A first state has none.
+	if header.Ledger != chain.ProviderID && header.Height > 0 && (rules >= chain.ProvenRules || response.LeaseEndMs != 0) {
+		if o.leaseEnd = consumer.LeaseEndOf(partial, rules); partial.Err() != nil {
+			return o, errors.New("its proof lacks the ledger's lease")
+		}
+	}
 	isCurrent := header.Ledger == chain.ProviderID || app.IsCommon(query)
 	if !isCurrent {
 		terms := consumer.TermsOf(partial, rules)

@@ -1,8 +1,10 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"harbor/api/harborv1"
@@ -18,6 +20,50 @@ type Answer[T any] struct {
 	Value  T
 	Height uint64
 	Time   chain.Time
+
+	isLeased bool
+}
+
+// IsLeased reports whether an answer came before the end of its block's lease. No vote can have undone the block by then.
+func IsLeased[T any](answer Answer[T]) bool { return answer.isLeased }
+
+// isLeased goes by the latest of all the clocks at hand, so that one which is slow, or one node that lies, hides no end.
+func (l *Ledger) isLeased(response *harborv1.QueryResponse, at, leaseEnd chain.Time) bool {
+	if leaseEnd == 0 {
+		// A node of release 0.3.0 shows no lease.
+		return l.network.SeemsRecent(at)
+	}
+	now := max(at, chain.Time(response.NodeTimeMs), chain.TimeOf(l.network.Now()))
+	if seen := l.network.Provider.LastSeen(); seen != nil {
+		now = max(now, seen.Header.Time)
+	}
+	return now <= leaseEnd
+}
+
+// QueryUnverified takes a node's word for an answer.
+func (l *Ledger) QueryUnverified(ctx context.Context, name string, request []byte) (Answer[json.RawMessage], error) {
+	message := &harborv1.QueryRequest{Name: name, RequestJson: string(request), MinHeight: l.Seen()}
+	response, err := nodes.Ask(ctx, l.Pool, 0, func(ctx context.Context, n *nodes.Node) (*harborv1.QueryResponse, error) {
+		// Without a header, nothing else would show that the port has passed to another ledger.
+		if _, err := l.Pool.Status(ctx, n); err != nil {
+			return nil, err
+		}
+		response, err := n.Service().Query(ctx, message)
+		if err == nil && (response.Height < message.MinHeight || response.Failure == "" && !json.Valid([]byte(response.AnswerJson))) {
+			return nil, errors.New("it sent an old or malformed answer")
+		}
+		return response, cmp.Or(err, l.CheckCounts(response.GetHeight()))
+	})
+	if err != nil {
+		return Answer[json.RawMessage]{}, err
+	}
+	answer := Answer[json.RawMessage]{Height: response.Height, Time: chain.Time(response.TimeMs)}
+	answer.isLeased = l.isLeased(response, answer.Time, chain.Time(response.LeaseEndMs))
+	if response.Failure != "" {
+		return answer, fmt.Errorf("%.400s (%.32s)", response.Detail, response.Failure)
+	}
+	answer.Value = json.RawMessage(response.AnswerJson)
+	return answer, nil
 }
 
 // Query runs a query on the newest state. A node sends a proof of what the query reads, and the
@@ -47,7 +93,9 @@ func prove[Value any](ctx context.Context, l *Ledger, query app.AnyQuery, reques
 		if err != nil {
 			return o, err
 		}
-		return runOverProof(&header.Header, response, query, l.network.Applications, run)
+		o, err = runOverProof(&header.Header, response, query, l.network.Applications, run)
+		o.isLeased = l.isLeased(response, o.Time, o.leaseEnd)
+		return o, err
 	}, func(o outcome[Value]) (uint64, bool) { return o.Height, l.network.SeemsRecent(o.Time) })
 	if err != nil {
 		return Answer[Value]{}, err

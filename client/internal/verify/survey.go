@@ -16,3 +16,12 @@ func (l *Ledger) Highest(ctx context.Context) (*Header, error) {
 	}
 	return l.Header(ctx, 0)
 }
+
+// Furthest is Highest, where a block past the ledger's end counts too.
+func (l *Ledger) Furthest(ctx context.Context) (*Header, error) {
+	highest, err := l.Highest(ctx)
+	if seen := l.LastSeen(); err == nil && seen != nil && seen.Header.Height > highest.Header.Height {
+		return seen, nil
+	}
+	return highest, err
+}

@@ -44,7 +44,7 @@ func (b *Batch) CheckPaidNothing(ctx context.Context, c *client.Client, name str
 	for id, open := range byLedger {
 		ledger, err := c.LedgerByID(ctx, id)
 		if err == nil {
-			err = (&Batch{record: r}).send(ctx, ledger, open, isExpiry)
+			err = (&Batch{record: r}).send(ctx, ledger, open, isUnsaved)
 		}
 		if err != nil {
 			return fmt.Errorf("the fate of what was sent then is not proven: %w", err)

@@ -197,7 +197,7 @@ func (b *Batch) Settle(ctx context.Context, c *client.Client, ledger *client.Led
 		return errors.Join(err, b.checkKept(ctx, ledger))
 	}
 	open := stillOpen(b.Payments)
-	err := b.send(ctx, ledger, open, isExpiry)
+	err := b.send(ctx, ledger, open, isUnsaved)
 	if err := b.checkKept(ctx, ledger); err != nil {
 		return err
 	}
@@ -230,7 +230,7 @@ func (b *Batch) payDue(ctx context.Context, ledger *client.Ledger, sign func(*Pa
 			if err := b.prepare(group, sign); err != nil {
 				return err
 			}
-			if err := b.send(ctx, ledger, stillOpen(group), isExpiry); err != nil {
+			if err := b.send(ctx, ledger, stillOpen(group), isUnsaved); err != nil {
 				return err
 			}
 			progress()
@@ -267,7 +267,10 @@ func (b *Batch) prepare(group []*Payment, sign func(*Payment) (*chain.Tx, error)
 	return b.markSent()
 }
 
-func isExpiry(err error) bool { return errors.Is(err, client.ErrExpired) }
+// isUnsaved reports whether an error proves that no block which counts holds a payment, or ever will.
+func isUnsaved(err error) bool {
+	return errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrVoid)
+}
 
 // send notes the proven outcomes of some open payments. It fails if any stays open. provesUnpaid tells
 // which errors rule a payment out.

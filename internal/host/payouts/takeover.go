@@ -26,7 +26,7 @@ func (b *Batch) settleEarlier(ctx context.Context, c *client.Client, id chain.Le
 	if !handover.NoBlocks {
 		err = b.send(ctx, earlier, stillOpen(b.sentTo(id)), func(err error) bool {
 			retired, ended := errors.AsType[*client.Retired](err)
-			return errors.Is(err, client.ErrExpired) || ended && retired.Unread == nil && handover.Lacks(retired.Searched+1)
+			return isUnsaved(err) || ended && retired.Unread == nil && handover.Lacks(retired.Searched+1)
 		})
 	}
 	// The handover decides the rows that have a receipt, even if others stay open.

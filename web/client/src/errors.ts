@@ -61,6 +61,21 @@ export class UndoneError extends Error {
   }
 }
 
+/**
+ * A proven and final no: validators have ended the ledger, and no block up to that end holds the transaction. A block
+ * that they gave up may have held it, and no node in reach shows whether one did.
+ */
+export class VoidError extends Error {
+  override readonly name = "VoidError";
+
+  constructor(readonly id: string) {
+    super(
+      `transaction ${id} is void: validators ended its ledger without it, so no receipt of it counts; ` +
+        "it is safe to sign a new one on the successor",
+    );
+  }
+}
+
 /** Nodes would not take the transaction: two said so, if two work. That is not proven. */
 export class RefusedError extends Error {
   override readonly name = "RefusedError";

@@ -173,17 +173,50 @@ test("a payment past the end is undone, whatever the clock shows, and with or wi
   }
 });
 
-test("a payment past the end is undone also if the first node that is asked is down", {
-  todo: "journal/bug-ts-calls-undone-payment-expired.md",
-}, async (t) => {
-  const { height } = await send(saved);
+/** Makes the provider's record say that a vote has ended the ledger at a height. */
+function voteEnd(t: TestContext, height: number): void {
   const { readOnce } = Provider.prototype;
-  const ended = { end: { height: height - 1 } };
+  const ended = { end: { height }, isClosed: false };
   t.mock.method(Provider.prototype, "record", async () => ({ state: "retired", ...ended }));
   t.mock.method(Provider.prototype, "readOnce", async function (this: Provider, ...asked: Parameters<typeof readOnce>) {
     const read = await readOnce.apply(this, asked);
     return { ...read, record: { ...read.record, ...ended } };
   });
+}
+
+test("a payment that a vote may have undone is void, and never expired", async (t) => {
+  const { height } = await send(saved);
+  voteEnd(t, height - 1);
+  await assert.rejects(send(lost), { name: "VoidError" });
+  const lackingIt: typeof fetch = async (url, init) => {
+    if (String(url).endsWith("/Watch")) throw new Error("down");
+    const response = await fetch(url, init);
+    if (!String(url).endsWith("/GetBlocks") || !response.ok) return response;
+    const page = fromBinary(GetBlocksResponseSchema, new Uint8Array(await response.arrayBuffer()));
+    page.blocks = page.blocks.filter(({ block }) => Number(block?.header?.height) < height);
+    return answer(toBinary(GetBlocksResponseSchema, page));
+  };
+  const tessel = await new Client(profile, { fetch: lackingIt }).ledger(2);
+  await assert.rejects(tessel.send(parseTransaction(saved.network, saved.bytes.slice())), { name: "VoidError" });
+});
+
+test("neither a silent provider nor a slow clock lets a query be answered from an undone block", async (t) => {
+  const { header } = await (await new Client(profile).ledger(2)).header();
+  let isSilent = false;
+  const silencing: typeof fetch = (url, init) =>
+    isSilent && profile.providers.includes(new URL(String(url)).origin) ? silence(init) : fetch(url, init);
+  const tessel = await new Client(profile, { fetch: silencing, patienceMs: 2000 }).ledger(2);
+  isSilent = true;
+  await assert.rejects(tessel.queryUnverified("supply"), /it is unknown whether tessel has ended/);
+
+  voteEnd(t, header.height - 1);
+  setClockBack(t, Date.now() - Date.parse(header.time));
+  const behind = await new Client(profile, { patienceMs: 2000 }).ledger(2);
+  await assert.rejects(behind.queryUnverified("supply"), /was undone/);
+});
+
+test("a payment past the end is undone also if the first node that is asked is down", async (t) => {
+  voteEnd(t, (await send(saved)).height - 1);
   let offers = 0;
   const firstIsDown: typeof fetch = (url, init) =>
     String(url).endsWith("/Watch") && offers++ === 0 ? Promise.reject(new Error("down")) : fetch(url, init);

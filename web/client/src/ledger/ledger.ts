@@ -5,7 +5,7 @@ import type { Key } from "../chain/key.js";
 import { Moment } from "../chain/time.js";
 import { builtInKinds, type Draft, sign, signedAt, type Transaction } from "../chain/transaction.js";
 import { QueryError, UndecidedError, UnreachableError } from "../errors.js";
-import type { GetStatusResponse } from "../gen/harbor/v1/ledger_pb.js";
+import type { GetStatusResponse, QueryResponse } from "../gen/harbor/v1/ledger_pb.js";
 import type { Receipt } from "../light/receipt.js";
 import type { Standing } from "../light/standing.js";
 import { checkServes } from "../nodes/nodes.js";
@@ -85,7 +85,8 @@ export class Ledger {
 
   /**
    * Sends a transaction and returns its verified receipt, whose status may be `failed`. Sending it again is harmless,
-   * even after its expiry. It throws ExpiredError, AfterFailedError, UndoneError, RefusedError or UndecidedError.
+   * even after its expiry. It throws ExpiredError, AfterFailedError, UndoneError, VoidError, RefusedError or
+   * UndecidedError.
    */
   async send(tx: Transaction, { signal }: Cancellable = {}): Promise<Receipt> {
     // Otherwise its absence here would pass for proof that it was never saved.
@@ -157,8 +158,8 @@ export class Ledger {
       }, signal);
     };
     let answer = await this.#readLatest(ask, signal);
-    // A follower may not have heard of the ledger's end. This is a plain read, so it goes on without the provider.
-    if (isOldMs(Number(answer.timeMs))) await this.#glimpseEnd(signal);
+    // A follower may not have heard of the ledger's end, and answer from a later block.
+    if (!isLeased(answer)) await this.#findEnd(signal);
     if (history.isUndone(answer.height)) answer = await ask();
     if (answer.failure) throw new QueryError(answer.failure, answer.detail);
     return parseExact(answer.answerJson) as T;
@@ -178,12 +179,34 @@ export class Ledger {
     }
   }
 
+  /** Has the history know the ledger's last block that counts, or proves that the provider names none. */
+  async #findEnd(signal?: AbortSignal): Promise<void> {
+    const { history, prover } = this.#source;
+    // An end is for ever, so only its absence needs a date.
+    if (!history.hasEnded) await this.#glimpseEnd(signal);
+    if (!history.hasEnded) await prover.fate(signal);
+  }
+
   /** Gives the provider a moment to say where the ledger has ended. */
   async #glimpseEnd(signal?: AbortSignal): Promise<void> {
     const [{ id, history }, { provider }] = [this.#source, this.#catalog];
     if (id === 0) return;
     await briefly(async (brief) => history.endAt((await provider.readOnce(id, brief)).record?.end), signal);
   }
+}
+
+/**
+ * Reports whether an answer came before the end of its block's lease. No vote can have undone the block by then.
+ * It goes by the later of two clocks, so that one which is slow hides no end.
+ */
+function isLeased({
+  timeMs,
+  leaseEndMs,
+  nodeTimeMs,
+}: Pick<QueryResponse, "timeMs" | "leaseEndMs" | "nodeTimeMs">): boolean {
+  // A node of release 0.3.0 shows no lease.
+  if (!leaseEndMs) return !isOldMs(Number(timeMs));
+  return [timeMs, nodeTimeMs, Date.now()].every((now) => now <= leaseEndMs);
 }
 
 /** The fee, and the price of the state that a draft is likely to add: 32 times its operations' bytes, and 4 KiB for each. */

@@ -3,14 +3,23 @@ import { ArgumentError } from "../application/schema.js";
 import { decodeResult } from "../chain/result.js";
 import { parseTime } from "../chain/time.js";
 import { bodyOf, expiryOf, maxLifetimeMs, type Transaction } from "../chain/transaction.js";
-import { AfterFailedError, CheckpointTooOldError, ExpiredError, RefusedError, UndecidedError } from "../errors.js";
+import {
+  AfterFailedError,
+  CheckpointTooOldError,
+  ExpiredError,
+  RefusedError,
+  UndecidedError,
+  VoidError,
+} from "../errors.js";
 import type { CertifiedHeader, ProvenResult } from "../gen/harbor/v1/chain_pb.js";
 import type { Refusal } from "../gen/harbor/v1/ledger_pb.js";
 import { makeReceipt, type Receipt, withMemo } from "../light/receipt.js";
 import { type Attempt, backOff, checkServes, type Nodes } from "../nodes/nodes.js";
+import { briefly } from "../nodes/waiting.js";
 import { watch } from "../nodes/watch.js";
 import type { History, Source } from "../verify/history.js";
 import { provenResultOf } from "../verify/messages.js";
+import type { LastChance } from "./kept.js";
 
 /** A node that seems well is left once it has held a transaction this long, and so many blocks have passed it by. */
 const neglectedMs = 2000;
@@ -19,12 +28,15 @@ const neglectedBlocks = 3n;
 /** Refusals that speak of one node or one moment, and not of the transaction, whose ledger Ledger.send has checked. */
 const passingRefusals = new Set(["pool_full", "catching_up", "expired", "expires_too_soon", "wrong_ledger"]);
 
+/** What a search of blocks shows of a transaction. */
+type Finding = Receipt | "expired" | "not up to the last";
+
 /** What a dispatch cannot learn from the nodes that it sends to. */
 interface Checks {
   /** Throws an ArgumentError if the ledger would misread the transaction. */
   checkForms(signal: AbortSignal): Promise<void>;
-  /** Gives the last height that could hold the transaction, if it has expired on a retired ledger. */
-  findLastChance(signal: AbortSignal): Promise<number | undefined>;
+  /** Gives how far to search for the transaction, if its time has passed on a retired ledger. */
+  findLastChance(signal: AbortSignal): Promise<LastChance | undefined>;
 }
 
 /** One transaction on its way. It stays with a node that is alive and current, and otherwise goes to the next. */
@@ -217,43 +229,53 @@ export class Dispatch {
   /** Decides the transaction on a ledger that will never have a block later than its expiry. */
   async #settleIfEnded(signal: AbortSignal): Promise<Receipt | undefined> {
     const { id } = this.tx;
-    const decide = async () => {
+    const decide = async (): Promise<Finding | undefined> => {
       const last = await this.checks.findLastChance(signal);
-      if (last === undefined) return undefined;
-      return (await this.#search(id, signal, last)) ?? "absent";
+      if (!last) return undefined;
+      let found = await this.#search(id, signal, last.height);
+      if (found !== "not up to the last") return found;
+      if (last.isClosed) return "expired";
+      // Blocks that were given up can only make the answer more exact, so silent nodes get a moment and no more.
+      await briefly(async (brief) => {
+        found = await this.#searchFrom(last.height + 1, id, brief);
+      }, signal);
+      return found;
     };
     // Without a proof it only stays open.
-    const outcome = await decide().catch(() => undefined);
-    if (outcome === "absent") throw new ExpiredError(id);
-    return outcome;
+    const found = await decide().catch(() => undefined);
+    if (typeof found === "string") throw found === "expired" ? new ExpiredError(id) : new VoidError(id);
+    return found;
   }
 
   async #settle(attempt: Attempt, id: string): Promise<Receipt> {
-    const receipt = await this.#search(id, attempt.options.signal).catch((cause: unknown) => {
+    const found = await this.#search(id, attempt.options.signal).catch((cause: unknown) => {
       // Another node's refused connection must not pass for this one's.
       throw cause instanceof CheckpointTooOldError ? cause : new Error(`no node proves its expiry: ${cause}`);
     });
-    if (!receipt) throw new ExpiredError(id);
-    return receipt;
+    if (typeof found === "string") throw new ExpiredError(id);
+    return found;
   }
 
   // No node's word counts here, or one lie could make a user pay twice. This reads the results of every block that
   // could hold the transaction, up to a final one that is later than its expiry, or past the last that counts.
-  async #search(id: string, signal?: AbortSignal, last?: number): Promise<Receipt | undefined> {
-    const [{ nodes, history }, expiryMs, validMs] = [this, expiryOf(id), expiryOf(id) - maxLifetimeMs];
+  async #search(id: string, signal?: AbortSignal, last?: number): Promise<Finding> {
+    const [{ nodes, history }, validMs] = [this, expiryOf(id) - maxLifetimeMs];
     const final = last && (await nodes.askOnce((attempt) => history.header(attempt, last), signal));
-    if (last === 0 || (final && parseTime(final.header.time) < validMs)) return undefined;
-    let height = await nodes.askOnce((attempt) => history.firstSince(attempt, validMs), signal);
-    for (;;) {
+    if (last === 0 || (final && parseTime(final.header.time) < validMs)) return "not up to the last";
+    const first = await nodes.askOnce((attempt) => history.firstSince(attempt, validMs), signal);
+    return this.#searchFrom(first, id, signal, last);
+  }
+
+  async #searchFrom(first: number, id: string, signal?: AbortSignal, last?: number): Promise<Finding> {
+    for (let height = first; height <= (last ?? height); ) {
       const from = height;
-      const blocks = await nodes.askOnce(async (attempt) => {
-        const page = await history.blocks(attempt, from, { last });
-        if (page.length > 0 || (last && from > last)) return page;
+      const blocks = await this.nodes.askOnce(async (attempt) => {
+        const page = await this.history.blocks(attempt, from, { last });
+        if (page.length > 0) return page;
         throw new Error("it has no block that is later than the expiry");
       }, signal);
-      if (blocks.length === 0) return undefined;
       for (const block of blocks) {
-        if (parseTime(block.header.time) > expiryMs) return undefined;
+        if (parseTime(block.header.time) > expiryOf(id)) return "expired";
         // A result starts with its transaction's id.
         const index = block.results.findIndex((result) => bytesToHex(result.subarray(0, 32)) === id);
         const found = block.results[index];
@@ -262,6 +284,7 @@ export class Dispatch {
       }
       height += blocks.length;
     }
+    return "not up to the last";
   }
 }
 

@@ -19,6 +19,8 @@ export interface LedgerRecord {
   retiresAtMs: number;
   /** The last block that counts. A takeover may have recorded no hash. */
   end?: { height: number; hash?: string };
+  /** A quorum has signed that no block follows `end`. A vote or a takeover only gives such blocks up. */
+  isClosed?: boolean;
   successor?: number;
 }
 
@@ -52,7 +54,10 @@ export function recordOf(state: ProvenState, id: number): LedgerRecord | undefin
 function endOf(state: ProvenState, id: number, currency: number): Partial<LedgerRecord> {
   const successor = successorOf(state, id, currency);
   const end = state.rules >= provenRules && state.get("a/end", id, readEnd);
-  if (end) return { successor, end: { height: Number(end.Height), ...(/[^0]/.test(end.Hash) && { hash: end.Hash }) } };
+  if (end) {
+    const last = { height: Number(end.Height), ...(/[^0]/.test(end.Hash) && { hash: end.Hash }) };
+    return { successor, end: last, isClosed: end.By === "closings" };
+  }
   // Under earlier rules only a takeover says where a ledger ended, and under version 2 not even that.
   const height = successor && state.get("a/handover", successor, (r) => r.uint());
   return { successor, end: height === undefined ? undefined : { height } };

@@ -70,6 +70,11 @@ export class History {
     if (end && end.height < this.highest) this.#seen = { ...this.#seen, height: end.height, ended: true };
   }
 
+  /** Whether the ledger's end is known. */
+  get hasEnded(): boolean {
+    return Number.isFinite(this.#end);
+  }
+
   /** Says whether a block is known to be past the ledger's end. */
   isUndone(height: number | bigint): boolean {
     return height > this.#end;
