@@ -12,6 +12,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
+	"harbor/internal/host/signingkeys"
 	"harbor/internal/host/supervisor"
 )
 
@@ -93,7 +94,7 @@ func publishedEndpoint(flag, text string) (supervisor.Endpoint, error) {
 // record returns what the provider is to know of the validator. Its key's proof names the home's
 // network, or none while the home has none, as a founder's must.
 func (h *host) record(stake uint64) (*provider.Founder, error) {
-	keys, err := supervisor.SigningKeys(h.Home)
+	keys, err := signingkeys.Read(h.Home)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +121,7 @@ func (h *host) printedRecord() (*printedRecord, error) {
 		return nil, err
 	}
 	printed := &printedRecord{Founder: *record}
-	keys, err := supervisor.SigningKeys(h.Home)
+	keys, err := signingkeys.Read(h.Home)
 	if len(keys) > 1 {
 		printed.PreviousKey = keys[1].Public()
 	}

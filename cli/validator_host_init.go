@@ -19,6 +19,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
 	"harbor/internal/host/home"
+	"harbor/internal/host/signingkeys"
 	"harbor/internal/host/supervisor"
 )
 
@@ -83,8 +84,8 @@ func (p *program) initValidator(ctx context.Context, name string, flags initFlag
 			return err
 		}
 	}
-	if _, err := supervisor.SigningKeys(p.Home); errors.Is(err, fs.ErrNotExist) {
-		if err := supervisor.AddFirstSigningKey(p.Home, chain.NewPrivateKey()); err != nil {
+	if _, err := signingkeys.Read(p.Home); errors.Is(err, fs.ErrNotExist) {
+		if err := signingkeys.AddFirst(p.Home, chain.NewPrivateKey()); err != nil {
 			return err
 		}
 	}

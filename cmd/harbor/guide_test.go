@@ -14,7 +14,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
-	"harbor/internal/host/supervisor"
+	"harbor/internal/host/signingkeys"
 )
 
 var (
@@ -116,7 +116,7 @@ func TestTheOperatorsGuideWorksAsWritten(t *testing.T) {
 
 // doubleSignWithOldKey signs two votes for Quill's first block, with the key that a validator had then.
 func doubleSignWithOldKey(t *testing.T, h home.Home) *chain.Evidence {
-	keys, err := supervisor.SigningKeys(h)
+	keys, err := signingkeys.Read(h)
 	require.NoError(t, err)
 	require.Len(t, keys, 2)
 	geneses, err := h.Ledgers()

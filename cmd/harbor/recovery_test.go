@@ -14,7 +14,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/signed"
-	"harbor/internal/host/supervisor"
+	"harbor/internal/host/signingkeys"
 )
 
 func TestAKeyIsWrittenBackBeforeItsValidatorRegisters(t *testing.T) {
@@ -212,7 +212,7 @@ func TestOnlyAPreparedKeyIsSignedForOffline(t *testing.T) {
 	north.refused(sign, "rotate-key --prepare")
 	north.run(sign + " --force")
 
-	require.NoError(t, supervisor.AddSigningKey(north.home, chain.NewPrivateKey()))
+	require.NoError(t, signingkeys.Add(north.home, chain.NewPrivateKey()))
 	require.NoError(t, os.WriteFile(record, []byte(north.run("harbor validator record")), 0o600))
 	north.run(sign)
 }

@@ -23,6 +23,7 @@ import (
 	"harbor/internal/engine"
 	"harbor/internal/engine/voting/voted"
 	"harbor/internal/host/home"
+	"harbor/internal/host/signingkeys"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/lab/assetmodel"
 	"harbor/internal/ledger"
@@ -128,7 +129,7 @@ func TestAKeptHomesProfileKeysAndConfigurationStillAgree(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, validator.Operator, operator.Address())
 
-		keys, err := supervisor.SigningKeys(h)
+		keys, err := signingkeys.Read(h)
 		require.NoError(t, err)
 		require.Len(t, keys, 2)
 		require.Equal(t, profile.Checkpoint.Set.Members()[0].Key, keys[0].Public())

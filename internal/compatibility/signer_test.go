@@ -13,6 +13,7 @@ import (
 	"harbor/internal/engine/voting/voted"
 	"harbor/internal/host/home"
 	"harbor/internal/host/signed"
+	"harbor/internal/host/signingkeys"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/signer"
 	"harbor/internal/storage/blockstore"
@@ -59,7 +60,7 @@ func (n keptNode) ledger() signed.Ledger {
 
 // start returns what the ledger's signer remembers as its node starts.
 func (n keptNode) start() signer.Status {
-	keys, err := supervisor.SigningKeys(n.home)
+	keys, err := signingkeys.Read(n.home)
 	require.NoError(n.t, err)
 	opened, err := n.ledger().Open(signer.Config{Keys: keys})
 	require.NoError(n.t, err)

@@ -8,6 +8,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/host/home"
+	"harbor/internal/host/signingkeys"
 	"harbor/internal/host/supervisor"
 )
 
@@ -36,7 +37,7 @@ func TestHostsDeriveTheSameNetworkByThemselves(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, nodes, 4, "only this host's validator is here")
 	require.Equal(t, "c.test:26065", nodes[1].Peer)
-	keys, err := supervisor.SigningKeys(ValidatorHome(last, "v3"))
+	keys, err := signingkeys.Read(ValidatorHome(last, "v3"))
 	require.NoError(t, err)
 	require.Equal(t, theirs[0].Validators[3].Key, keys[0].Public())
 }

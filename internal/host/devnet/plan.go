@@ -102,5 +102,5 @@ func (p *Plan) key(purpose string, i int) chain.PrivateKey {
 	return chain.KeyFromSeed(sha256.Sum256(binary.BigEndian.AppendUint64(append(p.Seed[:], purpose...), uint64(i))))
 }
 
-// SigningKey derives the first signing key of validator i. After a rotation, see supervisor.SigningKeys.
+// SigningKey derives the first signing key of validator i. After a rotation, see signingkeys.Read.
 func (p *Plan) SigningKey(i int) chain.PrivateKey { return p.key("signing", i) }

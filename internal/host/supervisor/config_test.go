@@ -12,6 +12,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/host/home"
+	"harbor/internal/host/signingkeys"
 )
 
 var validConfig = `name = "north"
@@ -61,12 +62,12 @@ func TestOnlyWhatIsPublishedToOtherHostsListensOnEveryInterface(t *testing.T) {
 
 func TestANodeHoldsTheTwoNewestSigningKeys(t *testing.T) {
 	h := home.Home(t.TempDir())
-	_, err := SigningKeys(h)
+	_, err := signingkeys.Read(h)
 	require.ErrorIs(t, err, os.ErrNotExist)
 	for seed := range byte(11) {
-		require.NoError(t, AddSigningKey(h, chain.KeyFromSeed([32]byte{seed})))
+		require.NoError(t, signingkeys.Add(h, chain.KeyFromSeed([32]byte{seed})))
 	}
-	keys, err := SigningKeys(h)
+	keys, err := signingkeys.Read(h)
 	require.NoError(t, err)
 	require.Equal(t, []chain.PrivateKey{chain.KeyFromSeed([32]byte{10}), chain.KeyFromSeed([32]byte{9})}, keys)
 }

@@ -12,6 +12,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/host/home"
+	"harbor/internal/host/supervisor/restartplan"
 )
 
 // ErrNotRunning means that no supervisor runs in a home.
@@ -90,10 +91,10 @@ type Status struct {
 	// Signer is that of the supervisor's Build.
 	Signer int `json:"signer,omitempty"`
 	// Outdated means that the nodes have been restarted on another build than the supervisor's.
-	Outdated bool     `json:"outdated,omitempty"`
-	Restart  *Restart `json:"restart,omitempty"`
-	Nodes    []Node   `json:"nodes"`
-	Launches []Launch `json:"launches"`
+	Outdated bool              `json:"outdated,omitempty"`
+	Restart  *restartplan.Plan `json:"restart,omitempty"`
+	Nodes    []Node            `json:"nodes"`
+	Launches []Launch          `json:"launches"`
 	// Unread is why the supervisor has long been unable to read the provider, whose node is at work.
 	Unread string `json:"unread,omitempty"`
 	// Ready means that there is a node for every live ledger on the provider, and that each is at work.

@@ -117,7 +117,7 @@ func (s *supervisor) obey(ctx context.Context, verb string, request controlReque
 		return s.checkInstalled(ctx, request.Need)
 	}
 	if verb == "keep-keys" {
-		return s.keepKeys(ctx, request.Keys...)
+		return s.keys.Keep(ctx, request.Keys...)
 	}
 	chosen, err := s.choose(request.Ledgers)
 	if err != nil {
@@ -132,7 +132,7 @@ func (s *supervisor) obey(ctx context.Context, verb string, request controlReque
 	case "roll":
 		return s.roll(ctx, chosen, request.Rotating)
 	case "restart-at":
-		return s.planRestart(ctx, request.At)
+		return s.restart.Set(ctx, request.At)
 	case "settle":
 		return s.settleAll(ctx)
 	case "pause-relay", "resume-relay":

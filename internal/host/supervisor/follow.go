@@ -82,15 +82,14 @@ func (s *supervisor) noteLook(ctx context.Context, failure error) {
 // lookEvery keeps the profile fresh. The provider's node says when there is anything else to see.
 func (s *supervisor) lookEvery() time.Duration {
 	trustFor := cmp.Or(chain.Duration(s.trustFor.Load()), s.all()[0].genesis.Settings.TrustFor())
-	s.profiling.Lock()
-	defer s.profiling.Unlock()
+	profile := s.profile.Last()
 	// After a standstill, commands wait for the first new block to renew the profile.
-	if s.profile != nil && s.profile.TooOld() {
+	if profile != nil && profile.TooOld() {
 		return time.Second
 	}
 	// After a vote for longer periods, the profile's trust lags.
-	if s.profile != nil && s.profile.TrustFor != 0 {
-		trustFor = min(trustFor, s.profile.TrustFor)
+	if profile != nil && profile.TrustFor != 0 {
+		trustFor = min(trustFor, profile.TrustFor)
 	}
 	return network.RenewEvery(trustFor)
 }
@@ -98,7 +97,7 @@ func (s *supervisor) lookEvery() time.Duration {
 // connect returns a client of the validator's own provider node. That node has verified all that
 // it serves, so the checkpoint serves however old it is.
 func (s *supervisor) connect() (*client.Client, error) {
-	profile, err := s.keepProfile()
+	profile, err := s.profile.Keep()
 	if err != nil {
 		return nil, err
 	}

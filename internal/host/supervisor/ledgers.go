@@ -18,6 +18,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/crosschain/relay"
 	"harbor/internal/host/child"
+	"harbor/internal/host/signingkeys"
 	"harbor/internal/node"
 )
 
@@ -33,8 +34,7 @@ type ledger struct {
 	// remote is the node as the relay sees it, at the URL remoteAt. The supervisor's mu guards both.
 	remote   relay.Node
 	remoteAt string
-	// keys are those that the node last started with, while it may need them. The supervisor's keeping guards them.
-	keys []signingKey
+	keys     *signingkeys.Holder
 }
 
 // add starts ledgers. A retired ledger stays readable until a newer one takes
@@ -53,6 +53,7 @@ func (s *supervisor) add(held bool, geneses ...*chain.Genesis) {
 			continue
 		}
 		l := &ledger{runner: runner{genesis: genesis, log: s.Log.With("ledger", genesis.Name)}}
+		l.keys = l.keyHolder()
 		l.retired.Store(recallRetirement(s.Home, genesis))
 		l.spawn = func(blocked []chain.PublicKey) (*process, error) { return s.spawn(l, blocked) }
 
@@ -101,8 +102,8 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 	if err != nil {
 		return nil, err
 	}
-	s.noteKeys(l)
-	s.guardProfile()
+	s.keys.Note(l.keys)
+	s.profile.Check()
 	args := slices.Concat(nodeCommand, []string{"--ledger", genesis.Name, "--home", string(s.Home)})
 	if s.JSON {
 		args = append(args, "--json")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/host/signingkeys"
 	"harbor/internal/node"
 	"harbor/internal/sleep"
 )
@@ -28,13 +29,13 @@ func (s *supervisor) readInstallation(ctx context.Context) (*Config, *installati
 	if name := s.config.Load().Name; config.Name != name {
 		return nil, nil, fmt.Errorf("a validator's name cannot change; set it back to %q in %s", name, ConfigPath(s.Home))
 	}
-	if err := s.keepKeys(ctx); err != nil {
+	if err := s.keys.Keep(ctx); err != nil {
 		return nil, nil, err
 	}
-	if _, err := SigningKeys(s.Home); err != nil {
+	if _, err := signingkeys.Read(s.Home); err != nil {
 		return nil, nil, err
 	}
-	if _, err := s.keepProfile(); err != nil {
+	if _, err := s.profile.Keep(); err != nil {
 		return nil, nil, err
 	}
 	installed := &installation{program{path: followLinks(s.Program)}, pinPrograms(ctx, s.Home, config)}

@@ -9,7 +9,9 @@ import (
 	"harbor/chain"
 	"harbor/internal/host/child"
 	"harbor/internal/host/home"
+	"harbor/internal/host/inquiry"
 	"harbor/internal/host/signed"
+	"harbor/internal/host/signingkeys"
 	"harbor/internal/node"
 	"harbor/internal/signer"
 	"harbor/internal/signer/signerconn"
@@ -18,13 +20,13 @@ import (
 
 // openSigner opens a ledger's signer in this process. It trusts the home and the provider, and never the ledger's node.
 func (s Site) openSigner(genesis *chain.Genesis, own *Config, isRetired func() bool) (*signed.Signer, error) {
-	keys, err := SigningKeys(s.Home)
+	keys, err := signingkeys.Read(s.Home)
 	if err != nil {
 		return nil, err
 	}
 	log := s.Log.With("ledger", genesis.Name)
 	opened, err := own.Signed(s.Home, genesis).Open(signer.Config{
-		Keys: keys, Retired: isRetired, Checkpoint: s.consentedCheckpoint, Liable: newLiability(s.Home, log).isLiable,
+		Keys: keys, Retired: isRetired, Checkpoint: s.consentedCheckpoint, Liable: inquiry.Liable(s.Home, log),
 	})
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/host/home"
+	"harbor/internal/host/inquiry"
 	"harbor/internal/node"
 	"harbor/light"
 )
@@ -44,8 +45,8 @@ func (s Site) Follower(genesis *chain.Genesis, seeds []Endpoint) (node.Config, e
 	if genesis.Ledger == chain.ProviderID {
 		config.FirstStates = s.Home.States()
 	} else {
-		config.Liable = newLiability(s.Home, config.Log).isLiable
-		config.Tip = (&tipFinder{home: s.Home, ledger: genesis.Ledger}).newest
+		config.Liable = inquiry.Liable(s.Home, config.Log)
+		config.Tip = inquiry.Tip(s.Home, genesis.Ledger)
 		config.Application, err = s.Application(genesis.Terms.Application)
 	}
 	return config, err

@@ -34,7 +34,7 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	s.mu.Lock()
 	ledgers, live, leftBy := slices.Clone(s.ledgers), s.live, s.leftBy
 	status := &Status{Validator: config.Name, PID: os.Getpid(), Signer: s.Build.Signer, Launches: []Launch{}}
-	status.Started, status.Version, status.Restart = s.started, s.Build.Version, s.restart.Load()
+	status.Started, status.Version, status.Restart = s.started, s.Build.Version, s.restart.Plan()
 	nodes := s.program.Load()
 	status.Outdated = nodes.Version != s.Build.Version || nodes.Commit != s.Build.Commit
 	for _, id := range slices.Sorted(maps.Keys(s.launches)) {

@@ -48,7 +48,8 @@ func TestANodeThatRunsAgainAfterCrashesStillOwesItsClosing(t *testing.T) {
 
 // leaverOf returns the supervisor of a validator that has left.
 func leaverOf(t *testing.T, ledgers ...*ledger) *supervisor {
-	s := &supervisor{Options: Options{Home: home.Home(t.TempDir())}, ledgers: ledgers, leftBy: 1}
+	s := newSupervisor(Options{Home: home.Home(t.TempDir())}, nil)
+	s.ledgers, s.leftBy = ledgers, 1
 	s.config.Store(&Config{Data: DefaultData})
 	s.program.Store(new(installation))
 	return s

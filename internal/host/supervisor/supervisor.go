@@ -21,9 +21,11 @@ import (
 
 	"harbor/api"
 	"harbor/chain"
-	"harbor/client"
 	"harbor/internal/crosschain/relay"
 	"harbor/internal/host/home"
+	"harbor/internal/host/signingkeys"
+	"harbor/internal/host/supervisor/diskwatch"
+	"harbor/internal/host/supervisor/restartplan"
 	"harbor/internal/node/waitingroom"
 	"harbor/internal/sleep"
 	"harbor/light"
@@ -48,12 +50,11 @@ type supervisor struct {
 	Options
 	started time.Time
 	// config and program are as they were at the start, or at the last roll.
-	config    atomic.Pointer[Config]
-	program   atomic.Pointer[installation]
-	restart   atomic.Pointer[Restart]
-	replanned sleep.Bell
-	// restartNow is apart from the plan, which it leaves standing.
-	restartNow sleep.Bell
+	config  atomic.Pointer[Config]
+	program atomic.Pointer[installation]
+	restart *restartplan.Planner
+	keys    *signingkeys.Guard
+	profile *home.ProfileKeeper
 	// verified is the newest checkpoint that the provider's node has given.
 	verified atomic.Pointer[light.Checkpoint]
 	// trustFor is the chain.Duration that the provider's settings allow, or 0 until they have been read.
@@ -72,7 +73,6 @@ type supervisor struct {
 	retirements sleep.Bell
 	sharing     sync.Mutex
 	rolling     sync.Mutex
-	keeping     sync.Mutex
 	http        *http.Client
 	checks      *semaphore.Weighted
 	// room is the places of the first states, as follow last gave them out.
@@ -81,10 +81,6 @@ type supervisor struct {
 	tidied time.Time
 	// mended is whether follow has checked the home's geneses.
 	mended bool
-
-	// profiling guards profile, which is the last that could be read.
-	profiling sync.Mutex
-	profile   *client.Profile
 
 	mu sync.Mutex
 	// ledgers is in order of id, with at most one for each slot.
@@ -104,6 +100,31 @@ type supervisor struct {
 	unreadSince time.Time
 }
 
+func newSupervisor(options Options, config *Config) *supervisor {
+	s := &supervisor{
+		Options: options, started: time.Now(), changed: sleep.NewBell(), stateWanted: sleep.NewBell(), http: api.NewHTTPClient(),
+		checks: semaphore.NewWeighted(maxChecks), launches: map[chain.LedgerID]Launch{}, retirements: sleep.NewBell(),
+	}
+	s.config.Store(config)
+	// A home without its configuration is being deleted.
+	checkHome := func() error {
+		_, err := os.Stat(ConfigPath(s.Home))
+		return err
+	}
+	s.profile = &home.ProfileKeeper{Home: s.Home, Log: s.Log, CheckHome: checkHome, HasRun: func() bool { return s.verified.Load() != nil }}
+	s.keys = &signingkeys.Guard{
+		Home: s.Home, Log: s.Log, CheckHome: checkHome, Published: s.published, Holders: func() []*signingkeys.Holder { return keyHolders(s.all()) },
+	}
+	s.restart = restartplan.Resume(s.Home, s.Log, func(ctx context.Context) (path, version string, _ error) {
+		_, installed, err := s.readInstallation(ctx)
+		if err != nil {
+			return "", "", err
+		}
+		return installed.path, installed.Version, nil
+	})
+	return s
+}
+
 // Run supervises the validator of a home until ctx ends or a planned restart is due, and then stops its nodes.
 func Run(ctx context.Context, options Options) (err error) {
 	keepHeadroom()
@@ -115,7 +136,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if _, err := SigningKeys(options.Home); err != nil {
+	if _, err := signingkeys.Read(options.Home); err != nil {
 		return err
 	}
 	lock, err := home.Lock(lockPath(options.Home))
@@ -126,13 +147,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
 
-	s := &supervisor{
-		Options: options, started: time.Now(), changed: sleep.NewBell(), replanned: sleep.NewBell(), stateWanted: sleep.NewBell(), http: api.NewHTTPClient(),
-		checks: semaphore.NewWeighted(maxChecks), launches: map[chain.LedgerID]Launch{}, retirements: sleep.NewBell(), restartNow: sleep.NewBell(),
-	}
-	s.config.Store(config)
+	s := newSupervisor(options, config)
 	s.program.Store(&installation{program{followLinks(options.Program), options.Build}, pinPrograms(ctx, options.Home, config)})
-	s.resumePlan()
 	defer s.close()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -148,16 +164,16 @@ func Run(ctx context.Context, options Options) (err error) {
 
 	tasks.Go(func() { s.follow(ctx) })
 	tasks.Go(func() { s.watch(ctx) })
-	tasks.Go(func() { s.watchDisk(ctx) })
+	tasks.Go(func() { diskwatch.Run(ctx, s.Log, func() string { return s.config.Load().dataFolder(s.Home) }) })
 	tasks.Go(func() { s.keepLastStates(ctx) })
 	tasks.Go(func() { s.reportReady(ctx) })
-	if s.awaitRestart(ctx) {
+	if s.restart.Await(ctx) {
 		err = ErrRestart
 	}
 	stop()
 	tasks.Wait()
-	s.guardKeys(context.Background())
-	s.guardProfile()
+	s.keys.Check(context.Background())
+	s.profile.Check()
 	s.Log.Info("stopping the nodes")
 	// The order to restart at once may still be waiting for its answer.
 	grace, cancel := context.WithTimeout(context.Background(), askTimeout)

@@ -21,8 +21,8 @@ func (s *supervisor) watch(ctx context.Context) {
 	warnings := &warnings{log: s.Log, warnedAt: map[topic]time.Time{}, mayStop: map[chain.LedgerID]bool{}}
 	var seekLateAt time.Time
 	for sleep.For(ctx, watchInterval) {
-		s.guardKeys(ctx)
-		s.guardProfile()
+		s.keys.Check(ctx)
+		s.profile.Check()
 		for _, l := range s.all() {
 			s.setupOf(l).config.Signed(s.Home, l.genesis).NoteRules()
 		}

@@ -17,6 +17,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
+	"harbor/internal/host/signingkeys"
 	"harbor/internal/host/supervisor"
 )
 
@@ -211,7 +212,7 @@ func (d *Devnet) signingKeys(name string) ([]chain.PrivateKey, error) {
 		return nil, fmt.Errorf("there is no validator %.40q; they are %s", name, strings.Join(slices.Compact([]string{names[0], names[len(names)-1]}), " to "))
 	}
 	if slices.Contains(d.plan.Local(d.home), name) {
-		return supervisor.SigningKeys(devnet.ValidatorHome(d.home, name))
+		return signingkeys.Read(devnet.ValidatorHome(d.home, name))
 	}
 	return []chain.PrivateKey{d.plan.SigningKey(index)}, nil
 }

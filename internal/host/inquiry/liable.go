@@ -1,4 +1,6 @@
-package supervisor
+// Package inquiry asks the provider questions for a node or a signer, neither of which can wait. Each call answers at
+// once with what has been proven so far, and starts a question in the background if one is due.
+package inquiry
 
 import (
 	"context"
@@ -11,6 +13,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/host/home"
+	"harbor/light"
 )
 
 const (
@@ -22,7 +25,6 @@ const (
 	liableFor = time.Minute
 )
 
-// A liability asks the provider, for a consumer's node, about sets that its checkpoint does not cover.
 type liability struct {
 	home home.Home
 	log  *slog.Logger
@@ -43,13 +45,13 @@ type verdict struct {
 	until        time.Time
 }
 
-func newLiability(h home.Home, log *slog.Logger) *liability {
+// Liable asks about the sets that a checkpoint does not cover.
+func Liable(h home.Home, log *slog.Logger) light.Liable {
 	// Only a size below one is an error.
 	verdicts, _ := lru.New[claim, *verdict](keptVerdicts)
-	return &liability{home: h, log: log, verdicts: verdicts}
+	return (&liability{home: h, log: log, verdicts: verdicts}).isLiable
 }
 
-// isLiable is a light.Liable.
 func (l *liability) isLiable(providerHeight uint64, set *chain.Set) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -67,11 +69,11 @@ func (l *liability) isLiable(providerHeight uint64, set *chain.Set) bool {
 }
 
 func (l *liability) inquire(providerHeight uint64, set *chain.Set) error {
-	return askProvider(l.home, func(ctx context.Context, c *client.Client) error { return c.VerifyLiable(ctx, providerHeight, set) })
+	return Ask(l.home, func(ctx context.Context, c *client.Client) error { return c.VerifyLiable(ctx, providerHeight, set) })
 }
 
-// askProvider lends a client that starts from the home's present checkpoint.
-func askProvider(h home.Home, ask func(context.Context, *client.Client) error) error {
+// Ask lends a client that starts from the home's present checkpoint.
+func Ask(h home.Home, ask func(context.Context, *client.Client) error) error {
 	profile, err := h.Profile()
 	if err != nil {
 		return err

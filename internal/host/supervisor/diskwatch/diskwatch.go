@@ -1,8 +1,10 @@
-package supervisor
+// Package diskwatch warns an operator well before the data folder's disk is full.
+package diskwatch
 
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"harbor/internal/sleep"
@@ -35,14 +37,14 @@ func (t *spaceTrend) add(free int64) (warning string) {
 	}
 }
 
-// watchDisk warns at every sample for as long as the disk is filling up.
-func (s *supervisor) watchDisk(ctx context.Context) {
+// Run warns at every sample for as long as the disk is filling up.
+func Run(ctx context.Context, log *slog.Logger, dataFolder func() string) {
 	var trend spaceTrend
 	for more := true; more; more = sleep.For(ctx, spaceInterval) {
-		folder := s.config.Load().dataFolder(s.Home)
+		folder := dataFolder()
 		free := disk.FreeBytes(folder)
 		if warning := trend.add(free); warning != "" {
-			s.Log.Warn(warning+". A full disk stops every node, so add space, or set keep_blocks in validator.toml and start again",
+			log.Warn(warning+". A full disk stops every node, so add space, or set keep_blocks in validator.toml and start again",
 				"folder", folder, "free_mib", free>>20)
 		}
 	}

@@ -1,4 +1,4 @@
-package supervisor
+package diskwatch
 
 import (
 	"testing"
