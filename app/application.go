@@ -31,6 +31,9 @@ type Application struct {
 	// IsKeyless, if set, picks out the application's own accounts, such as an escrow. A user's payment
 	// to one fails, and a transfer to one goes back unless OnArrival moves the funds on.
 	IsKeyless func(*View, chain.Address) bool
+	// CheckMove, if set, can refuse any movement of any asset, whichever operation makes it, but for fees and returns.
+	// It runs before the balances change.
+	CheckMove func(*View, Movement) error
 	// Interpreted is not for builders. Harbor sets it for a compiled module, and it gives the same module without
 	// the compiler. A node turns to that when it disagrees with a certified block.
 	Interpreted func() (*Application, error)
@@ -69,7 +72,7 @@ func (a *Application) Reaction(t *chain.Transfer) func(*Context, chain.Transfer)
 	return a.arrive
 }
 
-// Operation returns the operation of a kind, or nil. Every application has SendTransfer, PayAsset and Sponsor.
+// Operation returns the operation of a kind, or nil. Every application has SendTransfer, PayAsset, Sponsor and an issuer's.
 func (a *Application) Operation(kind string) AnyOperation {
 	for _, operation := range a.Operations {
 		if operation.Kind() == kind {
@@ -97,7 +100,7 @@ func (a *Application) AllQueries() []AnyQuery {
 	return slices.Concat(commonQueries, a.Queries)
 }
 
-var commonQueries = []AnyQuery{Balance, Supply, Assets, TraceTransfer, FeeCredit}
+var commonQueries = []AnyQuery{Balance, Supply, Assets, TraceTransfer, FeeCredit, OwnCurrency, Bans}
 
 // IsCommon reports whether every application has a query. No version of an application changes such a query's answers.
 func IsCommon(query AnyQuery) bool { return slices.Contains(commonQueries, query) }

@@ -79,6 +79,9 @@ func (c *Context) TransferAsset(from, to chain.Address, asset chain.Asset, amoun
 	if from == abroad || to == abroad {
 		return errAbroad
 	}
+	if err := c.permit(MovePayment, asset, from, to, amount, 0); err != nil {
+		return err
+	}
 	return c.moveAsset(from, to, asset, amount)
 }
 

@@ -97,6 +97,9 @@ func (c *Context) Transfer(from, to chain.Address, amount uint64) error {
 	if guest.IsInside {
 		return askToMove(abi.Transfer, abi.Order{From: from, To: to, Amount: amount}, "")
 	}
+	if err := c.permit(MovePayment, c.Ledger, from, to, amount, 0); err != nil {
+		return err
+	}
 	return c.move(chain.Event{Kind: chain.EventTransfer, From: from, To: to, Amount: amount})
 }
 
@@ -104,6 +107,9 @@ func (c *Context) Transfer(from, to chain.Address, amount uint64) error {
 func (c *Context) Burn(from chain.Address, amount uint64) error {
 	if guest.IsInside {
 		return askToMove(abi.Burn, abi.Order{From: from, Amount: amount}, "")
+	}
+	if err := c.permit(MoveBurn, c.Ledger, from, chain.Address{}, amount, 0); err != nil {
+		return err
 	}
 	return c.move(chain.Event{Kind: chain.EventBurn, From: from, Amount: amount})
 }
@@ -158,17 +164,20 @@ func (c *Context) shift(event *chain.Event) error {
 // running application has.
 func Fund(store Store, account chain.Address, amount uint64) error {
 	c := NewRun(store).Context(Namespace, Moment{})
-	supply := c.Supply()
 	switch {
 	case account.IsZero():
 		return ErrInvalid.Because("the funds have no recipient")
-	case amount > chain.MaxAmount-supply:
+	case amount > chain.MaxAmount-c.Supply():
 		return ErrInvalid.Because("the supply would pass its limit of %d", chain.MaxAmount)
 	}
+	c.create(account, amount)
+	return nil
+}
+
+func (c *Context) create(account chain.Address, amount uint64) {
 	total := c.Balance(account) + amount
 	c.setNumber(c.balanceKey(account), total)
-	c.setNumber([]byte(supplyKey), supply+amount)
-	return nil
+	c.setNumber([]byte(supplyKey), c.Supply()+amount)
 }
 
 // A BalanceRequest asks for one account's balance.

@@ -66,7 +66,10 @@ func (c *Context) write(key, value []byte) {
 	}
 }
 
-var assetEvents = []string{chain.EventAssetMoved, chain.EventSent, chain.EventArrived, chain.EventReturned}
+var (
+	assetEvents  = []string{chain.EventAssetMoved, chain.EventSent, chain.EventArrived, chain.EventReturned}
+	issuerEvents = []string{chain.DecreeFreeze, chain.DecreeUnfreeze, chain.DecreePause, chain.DecreeResume, chain.DecreeAllow, chain.DecreeForbid}
+)
 
 // Emit records an event in the receipt. Transfer and Burn emit their own, and their kinds are
 // reserved so that those events always mean that a balance changed.
@@ -83,7 +86,8 @@ func (c *Context) CheckEvent(event chain.Event) error {
 	case event.Kind == chain.EventTransfer || event.Kind == chain.EventFee || event.Kind == chain.EventBurn,
 		c.Rules >= AssetRules && slices.Contains(assetEvents, event.Kind),
 		c.Rules >= chain.FairRules && (event.Kind == chain.EventMemo || event.Kind == chain.EventSponsored),
-		c.Rules >= chain.StrictRules && event.Kind == chain.EventHasMemo:
+		c.Rules >= chain.StrictRules && event.Kind == chain.EventHasMemo,
+		c.Rules >= chain.ProvenRules && slices.Contains(issuerEvents, event.Kind):
 		return fmt.Errorf("events of kind %q are the ledger's own", event.Kind)
 	case len(event.Kind) == 0 || len(event.Kind) > 32 || len(event.Subject) > 128 || event.Amount > chain.MaxAmount:
 		return errors.New("an event needs a kind of 1 to 32 bytes, a subject of at most 128 and an amount below 2^53")

@@ -57,7 +57,10 @@ func (c *Context) Sponsor(sponsor, account chain.Address, amount uint64) error {
 	case c.IsKeyless(account):
 		return errNoKey(account)
 	}
-	if err := c.Transfer(sponsor, creditPool, amount); err != nil {
+	if err := c.permit(MoveSponsorship, c.Ledger, sponsor, account, amount, 0); err != nil {
+		return err
+	}
+	if err := c.move(chain.Event{Kind: chain.EventTransfer, From: sponsor, To: creditPool, Amount: amount}); err != nil {
 		return err
 	}
 	if c.OpenAccount(account); amount > 0 {

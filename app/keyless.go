@@ -33,6 +33,7 @@ func (r *Run) Serve(a *Application) *Run {
 	r.application = a
 	state := NewUnmeteredView(r.store, Namespace, Moment{})
 	r.hasCredits = state.Rules >= chain.FairRules && state.HasFeeCredits()
+	r.hasBans = state.Rules >= chain.ProvenRules && everBanned.Get(state.bank())
 	return r
 }
 

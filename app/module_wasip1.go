@@ -29,7 +29,7 @@ func ServeModule(a *Application) {
 		panic(err)
 	}
 	s, manifest := &served, abi.Manifest{Name: a.Name, Version: a.Version}
-	for i, isSet := range []bool{a.EveryBlock != nil, a.OnArrival != nil, a.OnReturn != nil, a.IsKeyless != nil} {
+	for i, isSet := range []bool{a.EveryBlock != nil, a.OnArrival != nil, a.OnReturn != nil, a.IsKeyless != nil, a.CheckMove != nil} {
 		if isSet {
 			manifest.Hooks = append(manifest.Hooks, abi.EveryBlock+abi.Entry(i))
 		}
@@ -102,6 +102,12 @@ func dispatch(c *Context, entry abi.Entry, index uint32, input []byte) (answer [
 		return served.Operations[index].ToJSON(input)
 	case abi.EveryBlock:
 		return nil, served.EveryBlock(c)
+	case abi.CheckMove:
+		movement, err := codec.Decode[Movement](input)
+		if err != nil {
+			return nil, err
+		}
+		return nil, served.CheckMove(&c.View, movement)
 	case abi.IsKeyless:
 		if served.IsKeyless(&c.View, chain.Address(input)) {
 			answer = input

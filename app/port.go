@@ -85,7 +85,7 @@ func (r *Run) Confirm(c *Context, count uint64) {
 		for ; port.Confirmed < min(count, port.Sent); port.Confirmed++ {
 			if t, _ := outgoing.Get(bank, port.Confirmed); t.Refusal != "" {
 				refusals.Delete(bank, TransferID{t.Origin, t.Number})
-			} else {
+			} else if !t.IsDecree(c.Rules) {
 				noteConfirmed(bank, &t)
 			}
 			outgoing.Delete(bank, port.Confirmed)
@@ -101,6 +101,10 @@ const ArrivalWork = 1_000
 // One that has come back stays all the same.
 func (r *Run) Receive(c *Context, t chain.Transfer, react func(growth int64) error) (sentBack bool) {
 	c.changePort(func(_ *Context, port *Port) { port.Received++ })
+	if t.Refusal != "" && t.IsDecree(c.Rules) {
+		c.takeBack(&t)
+		return false
+	}
 	if t.Refusal != "" {
 		c.recordRefund(&t)
 		// The provider's books rule a failure out, and the application has no say.
@@ -113,7 +117,9 @@ func (r *Run) Receive(c *Context, t chain.Transfer, react func(growth int64) err
 	newestFrom.Set(c.bank(), t.Origin, t.Number)
 	before := r.growth
 	_, err := r.Try(r.meter.left, func() error {
-		if err := c.credit(&t, t.To, chain.EventArrived); err != nil {
+		if t.IsDecree(c.Rules) {
+			c.heed(&t)
+		} else if err := c.credit(&t, t.To, chain.EventArrived); err != nil {
 			return err
 		}
 		return react(r.growth - before)

@@ -23,6 +23,11 @@ type Run struct {
 	application *Application
 	// hasCredits is false only while no account has fee credit.
 	hasCredits bool
+	// hasBans is false only if no issuer has ever frozen or paused anything here.
+	hasBans bool
+	// unmetered and currency are set by books.
+	unmetered *View
+	currency  chain.Asset
 }
 
 type write struct {

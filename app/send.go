@@ -56,7 +56,13 @@ func (c *Context) Send(from chain.Address, r Remittance) (number uint64, _ error
 		return 0, ErrTransfersFull.Because("too many transfers of this sender or to this destination are under way; try again in a few seconds")
 	}
 	if c.isOwn(r.Asset) {
+		if err := c.checkDestination(r.Ledger); err != nil {
+			return 0, err
+		}
 		r.Asset = port.Currency
+	}
+	if err := c.permit(MoveDeparture, r.Asset, from, r.To, r.Amount, r.Ledger); err != nil {
+		return 0, err
 	}
 	if err := c.moveAsset(from, abroad, r.Asset, r.Amount); err != nil {
 		return 0, err
@@ -101,7 +107,7 @@ var PayAsset = NewOperation("harbor-pay", func(c *Context, p AssetPayment) error
 	return c.TransferAsset(c.Sender, p.To, p.Asset, p.Amount)
 }).SinceRules(AssetRules).Spending(func(v *View, p AssetPayment) uint64 { return v.ownPart(p.Asset, p.Amount) })
 
-var commonOperations = []AnyOperation{SendTransfer, PayAsset, Sponsor}
+var commonOperations = []AnyOperation{SendTransfer, PayAsset, Sponsor, Mint, Redeem, Freeze, Pause, Allow}
 
 // checkFree refuses the ledger's own currency, unless the application has an operation that is marked
 // FreeingFunds, as payments.Pay is.

@@ -2,6 +2,7 @@ package app
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"harbor/chain"
@@ -34,6 +35,8 @@ func IsInheritance(key []byte) bool {
 type Inheritance struct {
 	port              Port
 	entries, outgoing uint64
+	// ofIssue counts the entries of SetIssue, which a new ledger has too.
+	ofIssue uint64
 }
 
 var errNotInheritance = errors.New("it is nothing that the bank would write")
@@ -48,12 +51,26 @@ func (in *Inheritance) Add(key, value []byte) (err error) {
 	switch {
 	case is(portCell.entries.keySpace, 0):
 		in.port, err = codec.Decode[Port](value)
+	case is(issueCell.entries.keySpace, 0):
+		var issue Issue
+		issue, err = codec.Decode[Issue](value)
+		in.ofIssue, err = in.ofIssue+1, cmp.Or(err, issue.Check())
+	case is(heraldCell.entries.keySpace, 0):
+		in.ofIssue++
+		_, err = codec.Decode[herald](value)
+	case is(everBanned.entries.keySpace, 0):
+		_, err = codec.Decode[bool](value)
+	case is(bans.keySpace, 4+len(chain.Address{})):
+		_, err = codec.Decode[struct{}](value)
+	case is(rulings.keySpace, 8):
+		_, err = codec.Decode[chain.Address](value)
 	case is(outgoing.keySpace, 8):
 		in.outgoing++
 		_, err = codec.Decode[chain.Transfer](value)
 	case is(refusals.keySpace, 4+8):
 		_, err = codec.Decode[string](value)
-	case is(holdings.keySpace, len(chain.Address{})+4), is(newestFrom.keySpace, 4), is(loads.keySpace, 4+4+len(chain.Address{})):
+	case is(holdings.keySpace, len(chain.Address{})+4), is(newestFrom.keySpace, 4), is(loads.keySpace, 4+4+len(chain.Address{})),
+		is(newestRuling.keySpace, len(chain.Address{})):
 		_, err = codec.Decode[uint64](value)
 	default:
 		err = errNotInheritance
@@ -63,7 +80,7 @@ func (in *Inheritance) Add(key, value []byte) (err error) {
 
 // Succession returns what the entries claim.
 func (in *Inheritance) Succession() (chain.Succession, error) {
-	if in.entries > 0 && in.port.Currency == chain.ProviderID || in.port.Sent-in.port.Confirmed != in.outgoing {
+	if in.entries > in.ofIssue && in.port.Currency == chain.ProviderID || in.port.Sent-in.port.Confirmed != in.outgoing {
 		return chain.Succession{}, errors.New("it holds other ledgers' funds or transfers, but no whole record of a predecessor")
 	}
 	return in.port.succession(), nil

@@ -37,5 +37,6 @@ func warmJSON[T any]() {
 func warmCommon() {
 	codec.Check[chain.Transfer]()
 	codec.Check[Port]()
+	codec.Check[Movement]()
 	FailureCode(ErrInvalid.Because("%d %v %q", 1, chain.Address{}, ""))
 }

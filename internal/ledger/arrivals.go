@@ -44,12 +44,19 @@ func (b *Block) Receive(t chain.Transfer, refusal error) (taken bool) {
 		return false
 	}
 	x.arrivals.count++
+	if refusal == nil && t.Refusal == "" && x.run.IsGuarded() {
+		refusal = x.react(t, app.PermitArrival)
+	}
 	sentBack := x.run.Receive(b.Context, t, func(credited int64) error {
+		if t.IsDecree(b.Rules) {
+			// The application has no say, and a ledger that is retiring keeps it for its successor.
+			return x.fitArrival(credited, false)
+		}
 		before := x.run.Growth() - credited
 		if refusal != nil && t.Refusal == "" {
 			return refusal
 		}
-		if err := x.react(t); err != nil {
+		if err := x.react(t, x.rules.Application.Reaction(&t)); err != nil {
 			return err
 		}
 		if b.Rules >= chain.FairRules && b.Ledger == chain.ProviderID && t.To == chain.FeePool {
@@ -67,6 +74,9 @@ func (b *Block) Receive(t chain.Transfer, refusal error) (taken bool) {
 // Confirm forgets the first count transfers that the ledger sent, which the provider has taken.
 func (b *Block) Confirm(count uint64) { b.execution.run.Confirm(b.Context, count) }
 
+// Proclaim sends an issuer's decrees that are due.
+func (b *Block) Proclaim() { b.execution.run.Proclaim(b.Context) }
+
 // NoteLaunches tells the ledger's exit of the new destinations among some notices.
 func (b *Block) NoteLaunches(notices []chain.Notice) {
 	for _, notice := range notices {
@@ -76,8 +86,7 @@ func (b *Block) NoteLaunches(notices []chain.Notice) {
 	}
 }
 
-func (x *execution) react(t chain.Transfer) error {
-	reaction := x.rules.Application.Reaction(&t)
+func (x *execution) react(t chain.Transfer, reaction func(*app.Context, chain.Transfer) error) error {
 	if reaction == nil {
 		return nil
 	}

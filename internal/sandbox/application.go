@@ -36,6 +36,12 @@ func setHook(r *runner, a *app.Application, hook abi.Entry) {
 		a.OnArrival = reaction("OnArrival")
 	case abi.OnReturn:
 		a.OnReturn = reaction("OnReturn")
+	case abi.CheckMove:
+		p := &part{r, hook, 0, "CheckMove", app.TxWork}
+		a.CheckMove = func(v *app.View, m app.Movement) error {
+			_, err := p.read(v, codec.Encode(&m))
+			return err
+		}
 	case abi.IsKeyless:
 		p := &part{r, hook, 0, "IsKeyless", app.TxWork}
 		a.IsKeyless = func(v *app.View, account chain.Address) bool {

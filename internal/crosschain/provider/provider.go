@@ -51,7 +51,7 @@ var Application = &app.Application{
 		OverviewQuery, LedgersQuery, LedgerQuery, LedgerDetailQuery, LineageQuery, TipQuery, EndingQuery, GenesisQuery, VotesQuery,
 		ValidatorsQuery, ValidatorQuery, PenaltiesQuery, LossesQuery, DuplicateQuery,
 		StakeQuery, WithdrawalsQuery, DelegatorsQuery,
-		transfer.LineQuery, transfer.PassageQuery,
+		transfer.LineQuery, transfer.PassageQuery, transfer.AllowedQuery,
 		RewardsQuery, CommissionsQuery,
 	},
 	OnArrival: receiveFees,

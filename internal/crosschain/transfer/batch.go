@@ -48,6 +48,8 @@ type Batch struct {
 	Supply uint64
 	// Sent and Received count all that the sender has for the receiver, and has taken from it.
 	Sent, Received uint64
+	// Rules is the sender's version, if the provider awaits a proof of it.
+	Rules uint32
 	// Transfers follow those that the receiver has taken.
 	Transfers []chain.Transfer
 }
@@ -78,6 +80,12 @@ func (b *Batch) readTransfers(v *app.View, after uint64, fromQueue bool, room li
 	}
 }
 
+func (b *Batch) readRules(sender app.Reader, to Place) {
+	if to.AwaitsProof {
+		b.Rules = app.RulesOf(sender)
+	}
+}
+
 // A Place is where a receiver stands with one sender.
 type Place struct {
 	// Ledger is the receiver.
@@ -86,7 +94,7 @@ type Place struct {
 	Received, Confirmed uint64
 	// Rules is the receiver's version, which says how much it takes at once.
 	Rules uint32
-	// AwaitsProof means that the provider has yet to see that the sender's rules have transfers.
+	// AwaitsProof means that the provider has yet to see that the sender's rules have transfers, or freezes.
 	AwaitsProof bool
 }
 
@@ -106,8 +114,9 @@ func PlaceOf(reader app.Reader, moment app.Moment, from chain.LedgerID) *Place {
 
 func placeOf(v *app.View, from chain.LedgerID) Place {
 	if v.Ledger == chain.ProviderID {
-		l, _ := links.Get(v, ledgers.CurrencyOf(v, from))
-		return Place{v.Ledger, l.Received, l.Confirmed, v.Rules, unproven.Has(v, from)}
+		currency := ledgers.CurrencyOf(v, from)
+		l, _ := links.Get(v, currency)
+		return Place{v.Ledger, l.Received, l.Confirmed, v.Rules, unproven.Has(v, from) || owesProofOfRules(v, currency)}
 	}
 	port := v.Port()
 	return Place{v.Ledger, port.Received, port.Confirmed, v.Rules, false}
@@ -129,6 +138,7 @@ func Prove(version *state.Version, moment app.Moment, to Place) Offer {
 	v := app.NewUnmeteredView(recorder, app.Namespace, moment)
 	batch := readCounts(v, to.Ledger, fromQueue)
 	batch.readTransfers(v, to.Received, fromQueue, limitOf(to.Rules, to.Ledger))
+	batch.readRules(recorder, to)
 	return Offer{Sent: batch.Sent, Received: batch.Received, Proof: recorder.Proof(), Height: moment.Height}
 }
 
@@ -157,13 +167,15 @@ func Unpack(v *app.View, packet *chain.Packet) (*chain.Packet, *Batch, error) {
 		return log, nil, nil
 	}
 	// A proof may end anywhere, since the receiver may have gone on while the relay fetched it.
-	batch.readTransfers(sender, placeOf(v, header.Ledger).Received, fromQueue, room)
+	place := placeOf(v, header.Ledger)
+	batch.readTransfers(sender, place.Received, fromQueue, room)
+	batch.readRules(proven, place)
 	return log, batch, nil
 }
 
 // The reasons for which a transfer is returned, besides the failures of the destination's application.
 var (
-	ErrNoSuchLedger = app.NewFailure("destination_not_running")
+	ErrNoSuchLedger = app.ErrNoSuchLedger
 	ErrQueueFull    = app.NewFailure("destination_queue_full")
 	ErrFirstRules   = app.NewFailure("destination_on_first_rules")
 	ErrOverdrawn    = app.NewFailure("ledger_overdrawn")
@@ -202,8 +214,8 @@ func paced(b *ledger.Block, taken uint64) uint64 {
 	return confirmed + uint64(len(freed.Transfers))
 }
 
-// Receive ends a block with as many of the accepted transfers as it has room for. A ledger that is
-// retiring sends back all that is new.
+// Receive ends a block with as many of the accepted transfers as it has room for, and answers with the decrees
+// that are due. A ledger that is retiring sends back all that is new.
 func Receive(b *ledger.Block, retiring bool) {
 	var refusal error
 	if retiring {
@@ -211,7 +223,8 @@ func Receive(b *ledger.Block, retiring bool) {
 	}
 	for _, t := range b.Arriving {
 		if !b.Receive(t, refusal) {
-			return
+			break
 		}
 	}
+	b.Proclaim()
 }

@@ -50,6 +50,7 @@ func IsNews(v *app.View, batch *Batch) bool {
 // Route takes a ledger's batch on the provider, and queues each transfer for its destination or its origin.
 func Route(c *app.Context, batch *Batch) {
 	noteProof(c, batch.Currency)
+	noteRules(c, batch)
 	if !IsNews(&c.View, batch) {
 		return
 	}
@@ -139,6 +140,10 @@ func (h *hub) confirm(l *line, count uint64) {
 }
 
 func (h *hub) route(from *line, t chain.Transfer, supply uint64) {
+	if t.IsDecree(h.c.Rules) {
+		h.routeDecree(from, t)
+		return
+	}
 	covered := h.withdraw(from, &t, supply)
 	if !covered {
 		noteOverdraft(h.c, from.currency)
@@ -161,6 +166,9 @@ func (h *hub) route(from *line, t chain.Transfer, supply uint64) {
 		h.deposit(from, &t)
 	case to.isUnproven:
 		t.Refusal = app.FailureCode(ErrFirstRules)
+		h.deposit(from, &t)
+	case !h.mayGo(&t, to):
+		t.Refusal = app.FailureCode(app.ErrNotAllowedThere)
 		h.deposit(from, &t)
 	case !h.hasRoom(to, &t):
 		t.Refusal = app.FailureCode(ErrQueueFull)

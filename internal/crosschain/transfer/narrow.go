@@ -10,7 +10,9 @@ import (
 func Narrow(v *app.View, header *chain.Header, proof []byte) []byte {
 	narrowed, err := state.Narrow(header.State, proof, func(proven app.Reader) {
 		sender, fromQueue := senderOf(proven, header, v.Rules)
-		readCounts(sender, v.Ledger, fromQueue).readTransfers(sender, placeOf(v, header.Ledger).Received, fromQueue, limitOf(v.Rules, v.Ledger))
+		batch, place := readCounts(sender, v.Ledger, fromQueue), placeOf(v, header.Ledger)
+		batch.readTransfers(sender, place.Received, fromQueue, limitOf(v.Rules, v.Ledger))
+		batch.readRules(proven, place)
 	})
 	if err != nil {
 		return proof

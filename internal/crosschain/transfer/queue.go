@@ -32,10 +32,10 @@ func queueRoom(rules uint32) uint64 {
 // ledger's is then new, so what can still come back to it is bounded by the others' queues.
 func (l *Link) isBlocked(rules uint32) bool { return l.Sent-l.Confirmed >= 2*queueRoom(rules) }
 
-// hasRoom counts the origin's own transfers twice, so that its flood turns back no other ledger's, nor its fees.
+// hasRoom counts the origin's own transfers twice, so that its flood turns back no other ledger's, nor its fees and decrees.
 func (h *hub) hasRoom(to *line, t *chain.Transfer) bool {
 	used := to.Sent - to.Confirmed
-	if t.From != chain.FeePool {
+	if t.From != chain.FeePool && !t.IsDecree(h.c.Rules) {
 		share, _ := shares.Get(h.c, pair{to.currency, t.Origin})
 		used += share
 	}

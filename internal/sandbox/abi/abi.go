@@ -33,6 +33,7 @@ const (
 	OnArrival
 	OnReturn
 	IsKeyless
+	CheckMove
 )
 
 // A Call is something that a module asks of the node. Most are the method of app.View or app.Context that has

@@ -20,6 +20,12 @@ var Application = &app.Application{
 	IsKeyless: func(v *app.View, account chain.Address) bool {
 		return account == lending.Pool || notes.Has(v, "closed") && account[0]%2 == 0
 	},
+	CheckMove: func(v *app.View, m app.Movement) error {
+		if (m.Amount+v.Balance(m.From)+uint64(m.Asset)+uint64(m.Ledger)+uint64(len(m.Kind))+uint64(m.To[0]))%16 == 0 {
+			return errUnlucky
+		}
+		return nil
+	},
 	EveryBlock: func(c *app.Context) error {
 		if notes.Set(c, "block", fmt.Sprint(c.Moment)); c.Height%7 == 0 {
 			return errUnlucky

@@ -1,0 +1,92 @@
+package app
+
+import (
+	"fmt"
+
+	"harbor/chain"
+)
+
+// The failures of a movement that an issuer has stopped.
+var (
+	ErrFrozen = NewFailure("account_frozen")
+	ErrPaused = NewFailure("currency_paused")
+)
+
+// everyone stands for a pause among the frozen accounts.
+var everyone chain.Address
+
+var (
+	// bans has the frozen accounts and the pauses of the ledger's own currency, and those that other ledgers have decreed.
+	bans = NewMap[Ban, struct{}]("ban")
+	// everBanned is set with the first ban.
+	everBanned = NewCell[bool]("banned")
+)
+
+// A Ban names an account that may not send or receive an asset.
+type Ban struct {
+	Asset   chain.Asset   `json:"asset"`
+	Account chain.Address `json:"account,omitzero"`
+}
+
+func (v *View) checkBans(m *Movement) error {
+	if bans.Has(v, Ban{m.Asset, everyone}) {
+		return ErrPaused.Because("the issuer has paused asset %d", m.Asset)
+	}
+	for _, account := range [...]chain.Address{m.From, m.To} {
+		if bans.Has(v, Ban{m.Asset, account}) {
+			return ErrFrozen.Because("the issuer of asset %d has frozen %v", m.Asset, account)
+		}
+	}
+	return nil
+}
+
+// kind returns the decree that begins or ends the ban.
+func (b Ban) kind(isInForce bool) string {
+	switch {
+	case b.Account == everyone && isInForce:
+		return chain.DecreePause
+	case b.Account == everyone:
+		return chain.DecreeResume
+	case isInForce:
+		return chain.DecreeFreeze
+	}
+	return chain.DecreeUnfreeze
+}
+
+func (b Ban) set(bank *Context, isInForce bool) (changed bool) {
+	if bans.Has(bank, b) == isInForce {
+		return false
+	}
+	if isInForce {
+		bans.Set(bank, b, struct{}{})
+		everBanned.Set(bank, true)
+		bank.run.hasBans = true
+	} else {
+		bans.Delete(bank, b)
+	}
+	bank.emit(chain.Event{Kind: b.kind(isInForce), To: b.Account, Subject: fmt.Sprint(uint32(b.Asset))})
+	return true
+}
+
+// A BansPage says what an asset's issuer has stopped on one ledger. If Frozen is full, more may follow its last.
+type BansPage struct {
+	Paused bool            `json:"paused"`
+	Frozen []chain.Address `json:"frozen"`
+}
+
+// FrozenPerPage is the most accounts in a BansPage.
+const FrozenPerPage = 256
+
+// Bans is a query that every ledger answers. It lists the frozen accounts from the request's on.
+var Bans = NewQuery("harbor-frozen", func(v *View, from Ban) (BansPage, error) {
+	page := BansPage{Paused: bans.Has(v.bank(), Ban{from.Asset, everyone}), Frozen: []chain.Address{}}
+	for ban := range bans.Within(v.bank(), from, 1) {
+		if ban.Account != everyone {
+			page.Frozen = append(page.Frozen, ban.Account)
+		}
+		if len(page.Frozen) == FrozenPerPage {
+			break
+		}
+	}
+	return page, nil
+})
