@@ -2,6 +2,7 @@ package app
 
 import (
 	"fmt"
+	"iter"
 
 	"harbor/chain"
 )
@@ -68,24 +69,29 @@ func (b Ban) set(bank *Context, isInForce bool) (changed bool) {
 	return true
 }
 
-// A BansPage says what an asset's issuer has stopped on one ledger. If Frozen is full, more may follow its last.
+// AllBans is for programs that audit a state. It yields the bans of every asset, with no Account for a pause.
+func AllBans(v *View) iter.Seq2[Ban, struct{}] { return bans.All(v.bank()) }
+
+// A BansPage says what an asset's issuer has stopped on one ledger.
 type BansPage struct {
 	Paused bool            `json:"paused"`
 	Frozen []chain.Address `json:"frozen"`
+	// Next is the request for the following page, if there is one.
+	Next *Ban `json:"next,omitempty"`
 }
 
-// FrozenPerPage is the most accounts in a BansPage.
-const FrozenPerPage = 256
+const frozenPerPage = 256
 
 // Bans is a query that every ledger answers. It lists the frozen accounts from the request's on.
 var Bans = NewQuery("harbor-frozen", func(v *View, from Ban) (BansPage, error) {
 	page := BansPage{Paused: bans.Has(v.bank(), Ban{from.Asset, everyone}), Frozen: []chain.Address{}}
 	for ban := range bans.Within(v.bank(), from, 1) {
+		if len(page.Frozen) == frozenPerPage {
+			page.Next = &ban
+			break
+		}
 		if ban.Account != everyone {
 			page.Frozen = append(page.Frozen, ban.Account)
-		}
-		if len(page.Frozen) == FrozenPerPage {
-			break
 		}
 	}
 	return page, nil

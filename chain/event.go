@@ -21,3 +21,6 @@ const (
 // EventHasMemo ends the result of a transaction that has a memo, from version 4 of the rules. It names no account.
 // A receipt's proof thus shows that there is a memo, which the transaction's id alone does not.
 const EventHasMemo = "tx:memo"
+
+// IsMint reports whether the event made new funds. That is a transfer from nobody.
+func (e Event) IsMint() bool { return e.Kind == EventTransfer && e.From.IsZero() }

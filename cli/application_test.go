@@ -106,7 +106,7 @@ func TestAppShowMarksOperationsThatAreNotYetInForce(t *testing.T) {
 	require.Empty(t, shown.Operations[1].Awaits)
 
 	old := describedLedger{description: payments.Application.Describe()}.shownOperations(&client.Status{Terms: chain.Terms{Version: 1}, Rules: chain.AssetRules})
-	require.Equal(t, shownOperation{app.Sponsor.Describe(), "version 3 of Harbor's rules"}, old[len(old)-1])
+	require.Contains(t, old, shownOperation{app.Sponsor.Describe(), "version 3 of Harbor's rules"})
 }
 
 type shares [3]uint8

@@ -28,6 +28,7 @@ type funding struct {
 	predecessor string
 	isCopy      bool
 	terms       lending.Terms
+	issue       issueFlags
 	// succession is what build found that the first state takes over, and handoverHeight as of which block.
 	succession     chain.Succession
 	handoverHeight uint64
@@ -36,7 +37,7 @@ type funding struct {
 }
 
 func (p *program) funding(command *cobra.Command) *funding {
-	f, flags, terms := &funding{p: p, command: command}, command.Flags(), lending.DefaultTerms()
+	f, flags, terms := &funding{p: p, command: command, issue: p.issueFlags(command)}, command.Flags(), lending.DefaultTerms()
 	flags.StringArrayVar(&f.grants, "fund", nil, "an `account=amount` to start with; may be repeated")
 	flags.StringArrayVar(&f.files, "fund-file", nil, "a `CSV` file of accounts and amounts to start with")
 	flags.StringVar(&f.predecessor, "state", "", "start from this `file` of harbor consumer export")
@@ -74,6 +75,7 @@ func (f *funding) build(ctx context.Context, application *app.Application, versi
 		granted = []firststate.Grant{{Account: launcher}}
 	}
 	prepare = append(prepare, func(store app.Store) error { return checkPayees(store, application, version, granted) })
+	prepare = append(prepare, func(store app.Store) error { return f.issue.write(store, granted) })
 	tree, err := firststate.Build(granted, prepare...)
 	if err != nil {
 		return nil, root, fmt.Errorf("the first state cannot be built: %w", err)

@@ -143,6 +143,8 @@ func describeEvent(event chain.Event, book addressBook) string {
 			text += fmt.Sprintf(", %q", note)
 		}
 		text += "]"
+	case event.IsMint():
+		text = "mint"
 	case event.Kind == chain.EventAssetMoved:
 		text += " [asset " + event.Subject + "]"
 	case event.Subject != "":

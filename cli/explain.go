@@ -25,6 +25,12 @@ var failureAdvice = map[*app.Failure]string{
 	app.ErrNotFound:          "something that it names does not exist; check the names",
 	app.ErrNotAllowed:        "the ledger's rules do not allow it for this sender, or not now",
 
+	app.ErrFrozen:          "the currency's issuer has frozen the sender or the recipient; see `harbor asset frozen`",
+	app.ErrPaused:          "the issuer has paused the currency; see `harbor asset show`",
+	app.ErrNotIssuer:       "only the currency's issuer may do that; `harbor asset show` names it, if there is one",
+	app.ErrOverCap:         "the supply would pass the currency's cap; see `harbor asset show`",
+	app.ErrNotAllowedThere: "the currency's issuer has not allowed it on that ledger; see `harbor asset allow`",
+
 	items.ErrTaken:        "an item with that id has been minted before; choose another id",
 	items.ErrNoItem:       "that item was never minted, or was burned; check the id",
 	items.ErrNotOwner:     "the sender does not own that item; `harbor item show` names its owner",

@@ -42,6 +42,8 @@ var (
 	// LineQuery gives the books of a ledger's transfers, and PassageQuery those of one. Package transfers reads both for you.
 	LineQuery    = transfer.LineQuery
 	PassageQuery = transfer.PassageQuery
+	// AllowedQuery gives the ledgers to which the provider lets an issued currency go.
+	AllowedQuery = transfer.AllowedQuery
 )
 
 // What the queries take.

@@ -33,9 +33,17 @@ func (m *model) checkProviderShown() {
 	m.checkPassagesShown()
 	m.checkTipsShown()
 	m.checkEndingsShown()
+	m.checkNoIssuerShown()
 	for _, query := range provider.Application.AllQueries() {
 		require.True(m.t, m.asked[query.Name()], "the model does not cover the query %s", query.Name())
 	}
+}
+
+// checkNoIssuerShown holds since no currency of the model has one.
+func (m *model) checkNoIssuerShown() {
+	require.Nil(m.t, ask(m, m.network.Provider, app.OwnCurrency, struct{}{}).Issue)
+	require.Empty(m.t, ask(m, m.network.Provider, app.Bans, app.Ban{Asset: 1}).Frozen)
+	require.Empty(m.t, ask(m, m.network.Provider, transfer.AllowedQuery, transfer.LineRequest{Ledger: 1}))
 }
 
 func (m *model) checkTipsShown() {

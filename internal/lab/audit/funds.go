@@ -14,9 +14,9 @@ import (
 type funds struct {
 	counter
 	balances map[chain.Address]uint64
-	// supply is the first supply less all that was burned.
-	supply uint64
-	late   *statement
+	// supply is the first supply, with all that was minted and less all that was burned. A mint may take it up to limit.
+	supply, limit uint64
+	late          *statement
 	// credits is the fee credit that each account has left.
 	credits map[chain.Address]uint64
 }
@@ -25,6 +25,9 @@ func newFunds(first, late *statement) *funds {
 	f := &funds{counter: counter{invariant: Supply}, balances: first.balances, credits: first.credits, late: late}
 	for _, balance := range first.balances {
 		f.supply += balance
+	}
+	if issue := first.currency.Issue; issue != nil {
+		f.limit = issue.Cap
 	}
 	return f
 }
@@ -94,11 +97,16 @@ func (f *funds) move(event chain.Event) error {
 	if !changesBalance(event) {
 		return nil
 	}
-	held := f.balances[event.From]
-	if held < event.Amount {
+	switch held := f.balances[event.From]; {
+	case event.IsMint() && f.supply+event.Amount > f.limit:
+		return fmt.Errorf("a mint of %d took the supply over its cap of %d", event.Amount, f.limit)
+	case event.IsMint():
+		f.supply += event.Amount
+	case held < event.Amount:
 		return fmt.Errorf("%v spent %d while it held %d", event.From, event.Amount, held)
+	default:
+		f.balances[event.From] = held - event.Amount
 	}
-	f.balances[event.From] = held - event.Amount
 	if event.Kind == chain.EventBurn {
 		f.supply -= event.Amount
 	} else {
@@ -113,7 +121,7 @@ func (f *funds) compare(b *block) error {
 	case f.late.root != b.State:
 		return fmt.Errorf("a node's state has root %v, and the header says %v", f.late.root, b.State)
 	case f.late.supply != f.supply:
-		return fmt.Errorf("the supply is %d, where the first supply less all that was burned is %d", f.late.supply, f.supply)
+		return fmt.Errorf("the supply is %d, where the first supply, the mints and the burns add up to %d", f.late.supply, f.supply)
 	}
 	for _, accounts := range []map[chain.Address]uint64{f.balances, f.late.balances} {
 		for account := range accounts {

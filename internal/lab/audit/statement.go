@@ -20,6 +20,8 @@ type statement struct {
 	balances map[chain.Address]uint64
 	credits  map[chain.Address]uint64
 	assets   *assetmodel.State
+	currency app.CurrencyReport
+	bans     map[app.Ban]struct{}
 	// Only the provider has these. Delegators are by validator.
 	validators []provider.Validator
 	delegators map[string][]provider.Delegator
@@ -30,6 +32,9 @@ func readStatement(state app.Reader, root chain.Hash, at app.Moment) (*statement
 	view := app.NewUnmeteredView(state, app.Namespace, at)
 	s := &statement{height: at.Height, root: root, supply: view.Supply(), balances: map[chain.Address]uint64{}}
 	s.assets, s.credits = assetmodel.Read(view), maps.Collect(view.FeeCredits())
+	// That query never fails.
+	s.currency, _ = app.OwnCurrency.Answer(view, struct{}{})
+	s.bans = maps.Collect(app.AllBans(view))
 	for account, balance := range view.Balances(chain.Address{}) {
 		s.balances[account] = balance
 	}

@@ -50,6 +50,8 @@ type Config struct {
 	Fee uint64
 	// Application, if set, is what every consumer runs in place of payments.
 	Application *app.Application
+	// Issues gives the currencies of some consumers an issuer, by their names.
+	Issues map[string]app.Issue
 	// Rules is the version of Harbor's rules at the founding; the newest unless set.
 	Rules uint32
 }
@@ -80,6 +82,7 @@ type Network struct {
 	t           require.TestingT
 	accounts    []string
 	fee         uint64
+	issues      map[string]app.Issue
 	application *app.Application
 	// inherited has the first states of successors, by root.
 	inherited map[chain.Hash][]byte
@@ -96,7 +99,7 @@ func New(t require.TestingT, config Config) *Network {
 	if config.Accounts == nil {
 		config.Accounts = []string{"alice", "bob", "carol"}
 	}
-	n := &Network{Now: cmp.Or(config.Start, Epoch), t: t, accounts: slices.Clone(config.Accounts), fee: config.Fee}
+	n := &Network{Now: cmp.Or(config.Start, Epoch), t: t, accounts: slices.Clone(config.Accounts), fee: config.Fee, issues: config.Issues}
 	n.application, n.inherited = cmp.Or(config.Application, payments.Application), map[chain.Hash][]byte{}
 	for i := range config.Stakes {
 		n.accounts = append(n.accounts, Validator(i))
@@ -109,7 +112,7 @@ func New(t require.TestingT, config Config) *Network {
 }
 
 func (n *Network) found(config *Config) {
-	tree := n.funded()
+	tree := n.funded(chain.ProviderName)
 	draft := tree.Draft()
 	founding := provider.Founding{Time: n.Now, Settings: config.Settings, Delegations: config.Delegations, Rules: config.Rules, Fee: n.fee}
 	for i, stake := range config.Stakes {
@@ -131,11 +134,14 @@ func (n *Network) found(config *Config) {
 	n.Provider = n.start(ledger.Rules{Role: provider.NewRole(), Application: provider.Application}, genesis, tree)
 }
 
-func (n *Network) funded() *state.Tree {
+func (n *Network) funded(name string) *state.Tree {
 	tree := state.New()
 	draft := tree.Draft()
 	for _, name := range n.accounts {
 		require.NoError(n.t, app.Fund(draft, Address(name), Funds))
+	}
+	if issue, isIssued := n.issues[name]; isIssued {
+		require.NoError(n.t, app.SetIssue(draft, issue))
 	}
 	draft.Commit()
 	return tree
@@ -143,7 +149,7 @@ func (n *Network) funded() *state.Tree {
 
 // NewLedger describes a launch that the network can start: payments, with the usual funds.
 func (n *Network) NewLedger(name string) provider.NewLedger {
-	tree := n.funded()
+	tree := n.funded(name)
 	return provider.NewLedger{
 		Name: name, Terms: chain.Terms{Application: payments.Application.Name, Version: 1, Fee: n.fee},
 		FirstState: tree.Root(), FirstStateBytes: uint64(len(n.save(tree.Pin()))),
@@ -171,7 +177,7 @@ func (n *Network) NewSuccessor(name string, predecessor *Ledger) provider.NewLed
 func (n *Network) startConsumer(name string) {
 	genesis := Ask(n.Provider, provider.GenesisQuery, provider.LedgerRequest{Name: name})
 	rules := ledger.Rules{Role: consumer.NewRole(), Application: n.application}
-	first := n.funded()
+	first := n.funded(name)
 	if file, inherits := n.inherited[genesis.FirstState]; inherits {
 		first = n.load(file)
 	}

@@ -32,6 +32,26 @@ export const assets = {
     ),
 };
 
+const freezing = (frozen: number) => (account: string) =>
+  operation("harbor-freeze", (out) => out.raw(parseAddress(account)).byte(frozen));
+const pausing = (paused: number) => () => operation("harbor-pause", (out) => out.byte(paused));
+const allowance = (allowed: number) => (ledger: number) =>
+  operation("harbor-allow", (out) => out.uint(ledger).byte(allowed));
+
+/** What the issuer of a ledger's own currency may do there. */
+export const issuer = {
+  mint: (to: string, amount: number) => operation("harbor-mint", (out) => out.raw(parseAddress(to)).uint(amount)),
+  /** Destroys funds that the issuer holds. */
+  burn: (amount: number) => operation("harbor-burn", (out) => out.uint(amount)),
+  freeze: freezing(1),
+  unfreeze: freezing(0),
+  pause: pausing(1),
+  unpause: pausing(0),
+  /** Lets the currency go to a ledger. A successor goes by the id of its currency. */
+  allow: allowance(1),
+  forbid: allowance(0),
+};
+
 /** The provider's operations on stake. */
 export const stake = {
   delegate: (validator: string, amount: number) => operation("delegate", (out) => out.string(validator).uint(amount)),

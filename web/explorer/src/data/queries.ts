@@ -110,6 +110,24 @@ export interface Holding {
   amount: number;
 }
 
+/** The terms of a currency that has an issuer. */
+export interface Issue {
+  issuer: string;
+  cap: number;
+  symbol: string;
+  decimals: number;
+}
+
+/** A ledger's own currency. */
+export interface CurrencyReport {
+  asset: number;
+  supply: number;
+  abroad: number;
+  issue?: Issue;
+  paused: boolean;
+  destinations: { ledger_id: number; allowed: boolean }[];
+}
+
 /** An item of a game. */
 export interface Item {
   item: number;
@@ -137,6 +155,8 @@ interface Answers {
   penalties: Paged & { penalties: Penalty[] };
   balance: number;
   "harbor-assets": { holdings: Holding[] };
+  "harbor-currency": CurrencyReport;
+  "harbor-frozen": Paged & { frozen: string[] };
   line: { currency: number };
   lineage: { end?: End; successor?: { handover_height?: number; no_blocks?: boolean } };
   losses: Paged & { losses: Loss[] };

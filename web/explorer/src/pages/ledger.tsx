@@ -4,6 +4,7 @@ import { type Beat, paceOf, readBeats } from "../data/pace.js";
 import { livePeriodMs, useReading } from "../data/poll.js";
 import { counted, exact, percent } from "../format.js";
 import { Application } from "../parts/application.js";
+import { IssuedCurrency } from "../parts/issue.js";
 import { Badge, Card, Facts, Heading, Loaded, Notice, Table } from "../parts/layout.js";
 import { BlockLink, LedgerLink, Moment, ValidatorLink } from "../parts/links.js";
 import { Behind, Lease } from "../parts/standing.js";
@@ -107,6 +108,7 @@ export function LedgerPage({ ledger }: { ledger: Ledger }) {
           />
         </Card>
       </div>
+      {isConsumer && status && <IssuedCurrency ledger={ledger} />}
       {state !== "launching" && state !== "retired" && (
         <NewestBlocks ledger={ledger} intervalMs={Number((status ?? home).settings?.blockIntervalMs)} />
       )}

@@ -14,7 +14,16 @@ const kindNames = new Map([
   ["asset:arrived", "transfer arrived"],
   ["asset:returned", "transfer returned"],
   ["fee:sponsored", "fee credit given"],
+  ["asset:frozen", "account frozen"],
+  ["asset:unfrozen", "account unfrozen"],
+  ["asset:paused", "currency paused"],
+  ["asset:resumed", "currency unpaused"],
+  ["asset:allowed", "destination allowed"],
+  ["asset:forbidden", "destination forbidden"],
 ]);
+
+const nameOf = ({ kind, from }: Event) =>
+  kind === "transfer" && !from ? "mint" : (kindNames.get(kind) ?? worded(kind));
 
 /** Returns the currency of an event that names one. Any other amount is in its ledger's own. */
 function assetOf(ledger: Ledger, event: Event): number | undefined {
@@ -36,7 +45,7 @@ export function entryColumns<Row extends Entry>(ledger: Ledger, moreTotals: Row[
       "Event",
       (row) => (
         <span class="prose">
-          <UserText text={kindNames.get(row.event.kind) ?? worded(row.event.kind)} />
+          <UserText text={nameOf(row.event)} />
           {isTotal(row) && <span class="muted"> of {exact(row.event.amount)} in all, taken in the “charged” rows</span>}
         </span>
       ),
@@ -63,6 +72,8 @@ function Subject({ ledger, entry: { event, memo } }: { ledger: Ledger; entry: En
         )}
       </span>
     );
+  if (/^asset:((un)?frozen|paused|resumed|allowed|forbidden)$/.test(event.kind))
+    return <Currency asset={Number(event.subject.split(":").at(-1))} />;
   if (!event.subject || assetOf(ledger, event) !== undefined) return null;
   if (ledger.application === "items" && event.kind.startsWith("item_"))
     return <ItemLink ledger={ledger} item={event.subject} />;
