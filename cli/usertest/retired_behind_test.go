@@ -51,6 +51,7 @@ func TestANodeThatLacksARetiredLedgersLastBlocksPassesNothingOffAsFinal(t *testi
 	sh := startDevnet(t, "--consumers 1 --set block_interval=300ms --set maturity_period=1s --set trust_period=12s --set unbonding_period=14s")
 	sh.run("transfer send --ledger provider --to-ledger quill --from alice --to carol --amount 5 --wait")
 	paid := uint64(sh.payPastV3())
+	sh.haltBetweenBlocks()
 	// Only v0 and v1 close it, so no record of its end proves the last blocks either.
 	require.NoError(t, devnet.Control(sh.home, "v2").Hold(t.Context(), "quill"))
 	sh.retire("quill")

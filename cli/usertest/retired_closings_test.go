@@ -53,6 +53,16 @@ func (sh shell) retireUnclosed() {
 	sh.retire("quill")
 }
 
+// haltBetweenBlocks lets quill's lease run out. If it lost its quorum during a round, v0 and v1 could be left with
+// a lock on the next block, and would then rightly never close it.
+func (sh shell) haltBetweenBlocks() {
+	sh.control(supervisor.Control.PauseRelay, "quill")
+	sh.await("quill has halted", func() bool {
+		v0, v1, v2 := sh.report("v0"), sh.report("v1"), sh.report("v2")
+		return v0.Halted && v1.Halted && v2.Halted && v0.Height == v1.Height && v1.Height == v2.Height
+	})
+}
+
 // seeingOnly returns a user who reaches no node of quill but one validator's.
 func (sh shell) seeingOnly(validator string) shell {
 	user := shell{sh.T, home.Home(sh.TempDir())}
@@ -82,7 +92,9 @@ func TestAVoteEndsALedgerThatHasLostHalfItsValidators(t *testing.T) {
 	sh := startDevnet(t, "--consumers 1"+briefPeriods)
 	sh.run("pay --ledger quill --from alice --to bob --amount 777")
 	owed := sh.balance("bob", "quill")
+	sh.haltBetweenBlocks()
 	sh.retireUnclosed()
+	sh.control(supervisor.Control.ResumeRelay, "quill")
 	id := sh.json("pay --ledger quill --from alice --to bob --amount 2 --sign-only --expires-in 2s")["id"].(string)
 	sh.await("two have closed it", func() bool { return strings.Contains(sh.run("consumer show quill"), "v0, v1, at block") })
 	sh.refuse("vote with --height", "consumer end quill --from v0")
