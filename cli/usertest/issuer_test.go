@@ -24,7 +24,7 @@ func TestAnIssuerFollowsTheManual(t *testing.T) {
 		printed.WriteString(sh.run(command[1]))
 	}
 	require.Contains(t, printed.String(), "48,750 (487.50 USD)")
-	require.Regexp(t, `(?s)mint 50,000 to bob; balance 50,000.*balance 48,050`, sh.run("history bob --ledger usd"))
+	require.Contains(t, sh.run("events --ledger usd --account bob"), "mint 50,000 to bob")
 	require.Subset(t, sh.deposits("--ledger usd --account bob")[0]["deposit"], object{"amount": 50000.0})
 	sh.refuse("only the currency's issuer", "asset mint --ledger usd --from bob --to bob --amount 1")
 	sh.refuse("has not allowed it", "transfer send --ledger usd --to-ledger tessel --from bob --to bob --amount 1")

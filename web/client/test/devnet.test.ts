@@ -24,6 +24,7 @@ import {
   Client,
   type Description,
   ExpiredError,
+  issuer,
   items,
   Key,
   type Ledger,
@@ -119,6 +120,20 @@ test("a founder opens an account and pays its fee, and the player acts by name",
   assert.equal((await arcade.send(await arcade.sign(player, { operations: [mint] }))).status, "succeeded");
   assert.equal((await game.queryUnverified<{ owner: string }>("item", { item: 7 })).owner, player.address);
   assert.equal(await game.queryUnverified("harbor-credit", { account: player.address }), 3);
+});
+
+test("an issuer mints, burns, freezes, pauses and allows", async () => {
+  await devnet.run("harbor consumer launch usd --app payments --from alice --issuer alice");
+  const [usd, holder] = [await open("usd"), Key.generate().address];
+  const failureOf = async (...operations: Operation[]) =>
+    (await usd.send(await usd.sign(alice, { operations }))).failure;
+  await send(usd, issuer.mint(alice.address, 50), issuer.burn(8), issuer.allow(1), issuer.allow(2), issuer.forbid(1));
+  assert.equal(await failureOf(issuer.freeze(holder), pay(holder, 1)), "account_frozen");
+  assert.equal(await failureOf(issuer.pause(), pay(holder, 1)), "currency_paused");
+  await send(usd, issuer.freeze(holder), issuer.pause(), issuer.unfreeze(holder), issuer.unpause(), pay(holder, 1));
+  type Report = { supply: number; destinations: { allowed: boolean }[] };
+  const { supply, destinations } = await (await usd.application()).queryUnverified<Report>("harbor-currency", {});
+  assert.deepEqual([supply, ...destinations.map(({ allowed }) => allowed)], [42, false, false, true]);
 });
 
 test("a query's whole numbers stay exact, however large", async () => {

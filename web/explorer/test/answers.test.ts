@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { assets, Client, items, Key, type Operation, pay, stake } from "@harbor/client";
+import { assets, Client, issuer, items, Key, type Operation, pay, stake } from "@harbor/client";
 import { GetStatusResponseSchema, GetTransactionResponseSchema, QueryResponseSchema } from "@harbor/client/api";
 import type { Page } from "playwright-core";
 import { Devnet, eventually } from "../../client/test/devnet.js";
@@ -345,4 +345,17 @@ test("a builder's numbers past 2^53 are shown and asked for exactly", async () =
   await page.keyboard.press("Enter");
   assert.equal(await visitor.card("Queries").locator("pre").textContent(), '{\n  "item": 9007199254740993\n}');
   await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("a ledger's page shows its issued currency, and an account's shows a mint", async () => {
+  await devnet.run("harbor consumer launch usd --app payments --from alice --issuer alice --symbol USD --decimals 2");
+  const holder = Key.generate().address;
+  await save("usd", "alice", issuer.mint(holder, 123_405), issuer.freeze(holder), issuer.allow(1));
+  await visitor.open("ledger/usd");
+  await visitor.card("Issued currency").getByText("123,405 (1,234.05 USD)").waitFor();
+  await visitor.card("Issued currency").getByRole("link", { name: "quill" }).waitFor();
+  await visitor.card("Issued currency").locator(`a[href*="${holder}"]`).click();
+  await page.getByRole("button", { name: "usd" }).click();
+  await visitor.card("Activity on usd").getByText("mint", { exact: true }).waitFor();
+  await visitor.card("Activity on usd").getByText("account frozen").waitFor();
 });
