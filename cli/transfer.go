@@ -308,6 +308,11 @@ func (r *transferReport) describe(w io.Writer, book addressBook) {
 }
 
 func describeRefusal(code string) string {
+	for _, failure := range []*app.Failure{app.ErrNoKey, app.ErrFrozen, app.ErrPaused, app.ErrNotAllowedThere} {
+		if code == app.FailureCode(failure) {
+			return failureAdvice[failure]
+		}
+	}
 	switch code {
 	case app.FailureCode(transfer.ErrNoSuchLedger):
 		return "the destination is not running; see `harbor status`"
@@ -317,8 +322,8 @@ func describeRefusal(code string) string {
 		return "the sending ledger does not hold that much by the provider's books; tell its builder"
 	case app.FailureCode(transfer.ErrFirstRules):
 		return "the destination is on the first version of Harbor's rules, which has no transfers; try again once its validators have upgraded"
-	case app.FailureCode(app.ErrNoKey):
-		return failureAdvice[app.ErrNoKey]
+	case app.FailureCode(app.ErrCannotFreeze):
+		return "the destination is on a version of Harbor's rules that has no freezes, until its validators upgrade"
 	case app.FailureCode(app.ErrStateFull):
 		return "the destination has no room for a new balance; its validators can raise its state limit"
 	}

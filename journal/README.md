@@ -118,6 +118,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [application-interface](application-interface.md) | An application has typed state, and can move funds but not make them |
 | [described-applications](described-applications.md) | Nodes describe an application by reflection, and clients encode from that description |
 | [builders-arguments](builders-arguments.md) | A command signs only what the ledger will read as the user meant it |
+| [issued-currencies](issued-currencies.md) | An issuer's freezes follow its currency through the transfer queues, and one check sees every movement |
 | [fee-credit](fee-credit.md) | A sponsor pays a player's fees in advance, as credit |
 | [shared-queue-name](shared-queue-name.md) | A program refuses to start if an application has two collections with one name |
 | [sandbox](sandbox.md) | A builder's code can run as metered WebAssembly, whose memory is reset after each call |
