@@ -98,6 +98,7 @@ func TestAKeptHomeBringsItsVotesLockAndClosingToTheSigner(t *testing.T) {
 
 		// A crash came before the last step.
 		require.NoError(t, os.Rename(n.path(voted.FileName), n.path("votes")))
+		n.dateVotes(time.Now().Add(time.Minute))
 		require.Equal(t, imported, n.start())
 
 		// Release 0.3.0 takes this for a loss.
@@ -127,9 +128,26 @@ func TestALossThatAnOlderReleaseHadNotGotOverStaysOne(t *testing.T) {
 	})
 }
 
+// eachCopiedNode leaves the times that each way of copying would.
+func eachCopiedNode(t *testing.T, test func(*testing.T, keptNode)) {
+	for name, leaveTimes := range map[string]func(keptNode){
+		"with its times": func(n keptNode) { n.dateVotes(time.Now().Add(-time.Minute)) },
+		"without its times": func(n keptNode) {
+			at := n.lastBlock().Time.Std().Add(time.Minute)
+			require.NoError(n.t, os.Chtimes(n.path("lock"), at, at))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachKeptNode(t, func(t *testing.T, n keptNode) {
+				leaveTimes(n)
+				test(t, n)
+			})
+		})
+	}
+}
+
 func TestARestoredBackupOfAnOlderReleaseIsTakenForACopy(t *testing.T) {
-	eachKeptNode(t, func(t *testing.T, n keptNode) {
-		n.dateVotes(time.Now().Add(-time.Minute))
+	eachCopiedNode(t, func(t *testing.T, n keptNode) {
 		imported := n.start()
 		require.True(t, imported.Lost && imported.Copied)
 		require.NoError(t, signed.ConfirmMove(n.home, n.genesis.Ledger))
@@ -139,11 +157,24 @@ func TestARestoredBackupOfAnOlderReleaseIsTakenForACopy(t *testing.T) {
 }
 
 func TestAMoveIsConfirmedBeforeTheFirstStartOnThisRelease(t *testing.T) {
-	eachKeptNode(t, func(t *testing.T, n keptNode) {
-		n.dateVotes(time.Now().Add(-time.Minute))
+	eachCopiedNode(t, func(t *testing.T, n keptNode) {
 		require.True(t, n.ledger().IsCopy())
 		require.NoError(t, n.ledger().ConfirmMove())
 		require.False(t, n.start().Lost)
+	})
+}
+
+func TestAKeyThatCameAfterAnOlderReleaseLastRanIsNoticed(t *testing.T) {
+	t.Parallel()
+	eachKeptNode(t, func(t *testing.T, n keptNode) {
+		if n.genesis.Ledger != chain.ProviderID {
+			return
+		}
+		n.dateVotes(time.Now())
+		// No program can set a file's time of change.
+		time.Sleep(1100 * time.Millisecond)
+		require.NoError(t, home.WriteKey(n.home.Path("signing", "9.key"), chain.KeyFromSeed([32]byte{9})))
+		require.True(t, n.start().Lost)
 	})
 }
 

@@ -54,3 +54,21 @@ func TestTakingAWrongKeyAwayEndsOnlyTheLossThatItCaused(t *testing.T) {
 		require.Equal(t, isCopy, b.restart().Lost)
 	}
 }
+
+func TestOnlyItsOwnVoteThatItLacksOutdatesARecord(t *testing.T) {
+	b, _ := newBench(t)
+	b.commit(1)
+	b.commit(2)
+	shown := func(key int, height uint64) *Request {
+		return &Request{Outdate: new(chain.SignVote(domain, keyOf(key), key, say(chain.KindCommit, plain(height, "x"), 0)))}
+	}
+	b.meets(shown(0, 1))
+	b.meets(shown(0, 2))
+	require.NotNil(t, must(b.Do(shown(1, 3))).Refusal)
+	require.False(t, b.restart().Lost)
+
+	b.meets(shown(0, 3))
+	require.True(t, b.restart().Lost)
+	require.NoError(t, Consent(b.config.Disk, false))
+	require.True(t, b.restart().Lost, "it is known not to be the newest")
+}

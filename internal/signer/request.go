@@ -42,6 +42,8 @@ type Request struct {
 	// Lock asks each key to sign chain.LockDigest of Reply.Lock, which is the node's report unless the record is further.
 	// It is refused under R4.
 	Lock *consensus.LockReport
+	// Outdate shows a vote of this validator. If the record lacks that, rule R4 applies from now on.
+	Outdate *chain.Vote
 }
 
 // Recall is a node's first request.
@@ -98,7 +100,7 @@ type Reply struct {
 	// Keys are all the validator's keys, the newest first. Where each key signs, Signatures has the same order.
 	Keys       []chain.PublicKey `max:"2"`
 	Signatures []chain.Signature `max:"4"`
-	// Memory follows Recall, Vote, Follow, Recover and Close. Only after Recall do its certificates have signatures.
+	// Memory follows Recall, Vote, Follow, Recover, Outdate and Close. Only after Recall do its certificates have signatures.
 	Memory *Memory
 	// Standing follows Position and Whereabouts.
 	Standing *Standing

@@ -9,7 +9,8 @@
 //	S4  It checks a certificate against a set that it has traced from its own checkpoint.
 //	S5  It closes a ledger only once its host knows of the retirement, and only where it has no lock above. It
 //	    never votes after that.
-//	S6  A record that is a copy, is missing, or is that of other keys may not be the newest. The signer then says that R4 applies.
+//	S6  A record that is a copy, is missing, is that of other keys, or lacks a vote that they have signed
+//	    may not be the newest. The signer then says that R4 applies.
 //
 // Early votes make a calm block cost one check of a certificate: the lock, which also proves that the height before is over.
 package signer
@@ -114,6 +115,8 @@ func (s *Signer) do(r *Request) (*Reply, error) {
 		return s.change(r.Follow, (*change).follow)
 	case r.Recover != nil:
 		return s.change(&r.Recover.Proof, func(c *change) error { return c.recover(r.Recover.At) })
+	case r.Outdate != nil:
+		return s.change(nil, func(c *change) error { return c.outdate(r.Outdate) })
 	case r.Close != nil:
 		return s.close(r.Close)
 	case r.Position != nil:

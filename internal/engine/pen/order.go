@@ -20,6 +20,8 @@ type order struct {
 	ballots []ballot
 	// steps are the headers by which a node has reached a snapshot.
 	steps []*blockstore.Record
+	// forgotten is a vote that the record lacks.
+	forgotten *chain.Vote
 	// closed takes a closing.
 	closed func([]chain.Closing)
 }
@@ -30,6 +32,7 @@ const (
 	vote kind = iota
 	following
 	recovery
+	outdating
 	closing
 )
 
@@ -109,6 +112,12 @@ func (p *Pen) Recover(grounds func() Grounds) {
 	}
 }
 
+// Outdate shows the signer a vote that it does not remember. set is the node's. This goes first, since other orders may move the signer past that vote.
+func (p *Pen) Outdate(forgotten chain.Vote, set *chain.Set) {
+	others := slices.DeleteFunc(p.orders, func(o *order) bool { return o.kind == recovery })
+	p.orders = slices.Insert(others, 0, &order{kind: outdating, grounds: Grounds{Set: set}, forgotten: &forgotten})
+}
+
 // Close hands then each key's closing of the ledger at the parent of grounds, unless the signer refuses or is being asked already.
 func (p *Pen) Close(grounds Grounds, then func([]chain.Closing)) {
 	if p.config.Session != nil && !p.awaits(closing) {
@@ -176,6 +185,8 @@ func (o *order) request(proof signer.Proof) *signer.Request {
 		return &signer.Request{Follow: &proof}
 	case recovery:
 		return &signer.Request{Recover: &signer.Recover{At: o.grounds.Position, Proof: proof}}
+	case outdating:
+		return &signer.Request{Outdate: o.forgotten}
 	case closing:
 		// The parent names the last block, so it is never left out.
 		proof.Parent = o.grounds.Parent

@@ -52,7 +52,12 @@ func (r *Recovery) OnIdle(p *peerset.Peer, idle *wire.Idle) (counts bool) {
 }
 
 // OnFinal takes the height of a flushed block, which ends R4 if the node was cleared to sign at or below it.
-func (r *Recovery) OnFinal(number uint64) { r.Seat.Restart.Recovers(number) }
+func (r *Recovery) OnFinal(number uint64) {
+	if r.Seat.Restart.HasLostData() {
+		r.accountedFor = max(r.accountedFor, number)
+	}
+	r.Seat.Restart.Recovers(number)
+}
 
 // Settle ends R4 where no vote of the node's own will: without a seat, or without blocks. doubted means that the
 // validators of h may have nothing left to lose. It keeps the signer up to date with both that and the set.

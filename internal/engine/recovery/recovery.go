@@ -1,5 +1,6 @@
 // Package recovery gathers the answers that a validator needs before it signs after a start, and gives its own to others.
-// The rules that weigh them are R1 to R8 of package consensus, and package seat applies those.
+// The rules that weigh them are R1 to R8 of package consensus, and package seat applies those. R9 is here: a node
+// whose blocks show that its signer has forgotten a vote comes under R4.
 //
 //	Status        A peer's reply over a link of its own says how far it has got, and how high its lock is (R8).
 //	Lost          It precedes the reply of a peer that knows that it has lost its data (R4).
@@ -31,6 +32,10 @@ type Recovery struct {
 	Nonce chain.Hash
 
 	startTime chain.Time
+	// accountedFor is the newest block that the node started with, or got under R4. Its votes up to there show nothing new.
+	accountedFor uint64
+	// votedAt holds, for each key, the newest of its votes that the node started with.
+	votedAt map[chain.PublicKey]uint64
 	// toldLoss means that some peers take this node to have lost its data.
 	toldLoss bool
 	rollCall rollCall
@@ -38,11 +43,18 @@ type Recovery struct {
 }
 
 // Start takes the time of the node's start.
-func (r *Recovery) Start(at chain.Time) { r.startTime = at }
+func (r *Recovery) Start(at chain.Time) {
+	r.startTime, r.accountedFor = at, r.Seat.Blocks.Last()
+	r.recallVotes()
+}
 
 // OnReply takes the position in a peer's reply. A greeting from the same height may be lower. It is
 // dropped once the peer has told of a loss, or it would later pass for an intact answer.
 func (r *Recovery) OnReply(p *peerset.Peer, status *wire.Status) {
+	p.SaidLost = p.SaidLost || r.hasForgotten(status.Position, p.Keys...)
+	if p.Intact && p.SaidLost && r.Seat.Restart.HasLostData() { // R9
+		r.dropAnswers(p)
+	}
 	p.Intact, p.SaidLost = !p.SaidLost, false
 	position := status.Position
 	if p.Greeting.Height == position.Height {

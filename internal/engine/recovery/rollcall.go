@@ -132,7 +132,7 @@ func (r *Recovery) OnAnswer(h *height.Height, p *peerset.Peer, answer *wire.Answ
 	if !answer.Key.Verify(chain.PositionDigest(r.Domain, answer.Nonce, answer.Position, answer.Lost), answer.Signature) {
 		return false
 	}
-	r.Seat.Restart.OnAnswer(answer.Key, consensus.Answer{Position: answer.Position, Lost: answer.Lost})
+	r.Seat.Restart.OnAnswer(answer.Key, consensus.Answer{Position: answer.Position, Lost: answer.Lost || r.hasForgotten(answer.Position, answer.Key)})
 	return true
 }
 

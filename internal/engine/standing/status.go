@@ -37,6 +37,14 @@ func (w *Watcher) Reply(h *height.Height, p *peerset.Peer) {
 	w.Recovery.TellIdle(h, p)
 }
 
+// Retract tells every peer that the node has come under R4 since it answered, and asks them again.
+func (w *Watcher) Retract(h *height.Height) {
+	for _, p := range w.Peers.All() {
+		w.Reply(h, p)
+	}
+	w.Ask(h, w.Peers.Everyone())
+}
+
 func (w *Watcher) sendStatus(h *height.Height, to peerset.Audience, ask bool) {
 	if len(to) == 0 {
 		return

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"harbor/chain"
 	"harbor/codec"
@@ -86,7 +85,7 @@ func (o olderRelease) handOver() (err error) {
 
 func (o olderRelease) importVotes(data disk.FS, isFirst bool) error {
 	// This comes first, since reading the journal writes it again.
-	if hasCopiedVotes(o.Data) {
+	if changedSinceRun(o.Home, o.Data) || isNewerThanItsBlocks(o.Data, data) {
 		if err := signer.TakeForCopy(o.record); err != nil {
 			return err
 		}
@@ -113,16 +112,6 @@ func (o olderRelease) importVotes(data disk.FS, isFirst bool) error {
 	return signer.Import(o.record, past)
 }
 
-// hasCopiedVotes reports whether the old journal has changed well after it was written. A tool for backups sets the one time back, and cannot set the other.
-func hasCopiedVotes(data string) bool {
-	file, err := disk.Peek(filepath.Join(data, voted.OldFileName))
-	if err != nil {
-		return false
-	}
-	stamp, err := disk.StampOf(file)
-	return errors.Join(err, file.Close()) != nil || stamp.Changed.Sub(stamp.Modified) > time.Second
-}
-
 func (l Ledger) takeOver() error {
 	return change(l.Home, l.Genesis.Ledger, func(record disk.FS) error { return olderRelease{l, record}.handOver() })
 }
@@ -146,7 +135,7 @@ func (l Ledger) providerWholeSince() (height uint64, isWhole bool) {
 	record, err := signer.Inspect(Folder(l.Home, chain.ProviderID))
 	isWhole = err == nil && !record.Lost
 	if exists(filepath.Join(l.ProviderData, voted.OldFileName)) && node.RulesReached(l.ProviderData) < chain.ProvenRules {
-		isWhole = !record.Lost && exists(filepath.Join(l.ProviderData, wholeFile)) && !hasCopiedVotes(l.ProviderData)
+		isWhole = !record.Lost && exists(filepath.Join(l.ProviderData, wholeFile)) && !changedSinceRun(l.Home, l.ProviderData)
 	}
 	return max(record.RecoveredAt, node.HighestMark(l.ProviderData, recoveredPrefix)), isWhole
 }

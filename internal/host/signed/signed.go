@@ -74,7 +74,7 @@ func Begin(h home.Home, id chain.LedgerID, key chain.PublicKey) error {
 
 // IsCopy reports whether ConfirmMove would change anything.
 func (l Ledger) IsCopy() bool {
-	return Inspect(l.Home, l.Genesis.Ledger).Copied || hasCopiedVotes(l.Data)
+	return Inspect(l.Home, l.Genesis.Ledger).Copied || l.isOlderCopy()
 }
 
 // ConfirmMove is the function of that name, for a home that an older release may have run last.

@@ -84,6 +84,45 @@ func TestTwoRestoredBackupsOfFourWaitForTheValidatorThatHasTheBlocks(t *testing.
 	}
 }
 
+// Nothing on such a disk is amiss, as on the original of a home that was moved. Among seven, the old ones and the
+// laggards would meet R4, if the old ones' first answers still counted as intact.
+func TestOldDisksThatFindTheirLaterVotesWaitForTheValidatorThatHasTheBlocks(t *testing.T) {
+	t.Parallel()
+	for validators, stale := range map[int]int{4: 2, 7: 4} {
+		t.Run(fmt.Sprint(stale, " of ", validators), func(t *testing.T) {
+			s := newScript(t, calmPlan(validators, 0))
+			c := s.provider()
+			keeper, old, laggards := c.nodes[0], c.nodes[1:1+stale], c.nodes[1+stale:]
+			images := backUp(old)
+			s.grow(c, 10)
+			for _, n := range laggards {
+				n.kill()
+			}
+			s.grow(c, 5)
+			s.await("the keeper has the blocks", func() bool { return keeper.saved >= c.height() })
+			keeper.kill()
+			for _, n := range old {
+				n.replaceDisk(images[n])
+			}
+			for range 2 {
+				for _, n := range c.nodes[1:] {
+					n.kill()
+					n.start()
+				}
+				s.pass(30 * time.Second)
+			}
+			for _, n := range old {
+				require.True(t, n.knowsLoss())
+			}
+			keeper.start()
+			s.recovers()
+			for _, n := range old {
+				s.await("it has made up for the loss", func() bool { return !n.knowsLoss() })
+			}
+		})
+	}
+}
+
 func TestANetworkThatIsCopiedWholeWaitsUntilAThirdConsents(t *testing.T) {
 	t.Parallel()
 	for validators, third := range map[int]int{1: 1, 4: 2} {

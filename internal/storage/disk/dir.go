@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 )
@@ -128,7 +129,13 @@ func (f file) Size() (int64, error) {
 }
 
 // WasOpened reports whether a folder has been opened since it was made or emptied.
-func WasOpened(path string) bool {
-	_, err := os.Stat(filepath.Join(path, lockName))
-	return err == nil
+func WasOpened(path string) bool { return !FirstOpened(path).IsZero() }
+
+// FirstOpened returns when that was, or when the folder was last copied without its times. It is zero for never.
+func FirstOpened(path string) time.Time {
+	info, err := os.Stat(filepath.Join(path, lockName))
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
 }

@@ -1,0 +1,77 @@
+package recovery
+
+import (
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/peerset"
+)
+
+// FindsOutdated applies R9 to the parent of h, and reports whether that has put the node under R4. Its peers must then be told, and asked again.
+func (r *Recovery) FindsOutdated(h *height.Height) bool {
+	vote, found := r.forgottenVote(h)
+	if !found {
+		return false
+	}
+	r.Log.Warn("a block holds a vote of this validator that its record lacks, so this home is not the one that signed last; "+
+		"it signs only once the other validators have answered", "height", vote.Height)
+	r.Seat.Restart.LoseData()
+	r.Seat.Pen.Outdate(vote, h.Set)
+	for _, p := range r.Peers.All() {
+		if !p.Intact {
+			r.dropAnswers(p)
+		}
+	}
+	return true
+}
+
+// forgottenVote passes over the blocks that the node started with, which an operator may have told the signer to forget.
+func (r *Recovery) forgottenVote(h *height.Height) (_ chain.Vote, found bool) {
+	commit := h.ParentCommit
+	if commit == nil || commit.Height <= r.accountedFor || !r.Seat.Signed().Lacks(commit.Statement) {
+		return chain.Vote{}, false
+	}
+	self := r.Seat.In(h.Parent.Signers)
+	for vote := range commit.Votes() {
+		if int(vote.Signer) == self {
+			return vote, true
+		}
+	}
+	return chain.Vote{}, false
+}
+
+// dropAnswers forgets what a peer said before it knew of its loss.
+func (r *Recovery) dropAnswers(p *peerset.Peer) {
+	for _, key := range p.Keys {
+		if !slices.Contains(r.Seat.Keys, key) {
+			r.Seat.Restart.Forget(key)
+		}
+	}
+}
+
+// blocksRecalled is how many certificates a node reads as it starts. Each may leave out a third of the power.
+const blocksRecalled = 16
+
+// recallVotes notes the newest height at which the log shows each key to have voted. A block that cannot be read shows nothing.
+func (r *Recovery) recallVotes() {
+	r.votedAt = map[chain.PublicKey]uint64{}
+	blocks := r.Seat.Blocks
+	for number := max(blocks.Last(), blocksRecalled) - blocksRecalled + 1; number <= blocks.Last(); number++ {
+		header, headerErr := blocks.Header(number)
+		set, setErr := blocks.Signers(number)
+		if headerErr != nil || setErr != nil {
+			continue
+		}
+		for seat, member := range set.Members() {
+			if header.Certificate.Has(seat) {
+				r.votedAt[member.Key] = number
+			}
+		}
+	}
+}
+
+// hasForgotten is R9 for a peer that does not know it yet: it says that it stands below one of its own votes.
+func (r *Recovery) hasForgotten(at chain.Position, keys ...chain.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(key chain.PublicKey) bool { return at.Height < r.votedAt[key] })
+}
