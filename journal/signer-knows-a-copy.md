@@ -58,7 +58,7 @@ so both signed within two seconds, and replaced saved blocks on both ledgers. No
 Unlike other losses, this one is judged afresh at each start. So a lone validator that was given a wrong key by mistake goes on once it has its own again. `validator moved` does not end it, since the record has not moved.
 The price is a wait under R4 for a key that has never signed but was made elsewhere, or by release 0.3 after a rollback.
 
-Still unnoticed: an old host that already knew the key, as when a moved home's original is started again, and a home of 0.3 that is given the key before its first start on 0.4.
+Still unnoticed, until [rule R9](forgotten-votes.md): an old host that already knew the key, as when a moved home's original is started again, and a home of 0.3 that is given the key before its first start on 0.4.
 
 ## Which way it errs
 
