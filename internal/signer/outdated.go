@@ -8,7 +8,7 @@ import (
 
 // Lacks reports whether a statement cannot have been signed from this memory.
 func (m *Memory) Lacks(s chain.Statement) bool {
-	return !s.Position.Before(m.Position) && !slices.Contains(m.SignedAt(s.Position), s)
+	return !s.Before(m.Position) && !slices.Contains(m.SignedAt(s.Position), s)
 }
 
 // outdate is S6 for a record that looks sound, though its keys have signed elsewhere since. No operator's word ends that loss.
