@@ -77,6 +77,8 @@ const (
 // Progress takes a certificate that has brought the node to a height or a round of it, the age of its head, and
 // when the next certificate is overdue.
 func (t *Touch) Progress(height uint64, headAge, overdueAt, now time.Duration) {
+	// Those seats may be of another set by now.
+	t.collectors = nil
 	t.noticeFreeze(now)
 	isAhead := func(p *peerset.Peer) bool { return p.Seat >= 0 && Trails(height, p.Claimed) }
 	if t.lost && (headAge > youngHead || slices.ContainsFunc(t.Peers.All(), isAhead)) {
