@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor/chain"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/peer"
@@ -45,6 +46,8 @@ type Touch struct {
 	// collectors were sent this node's skip, and should have acknowledged it by checkAt.
 	collectors []int
 	checkAt    time.Duration
+	// skippedIn is the set that those seats are of.
+	skippedIn *chain.Set
 	// hearing is the last count of who has spoken. While the node is lost, that is needed after every message.
 	hearing hearing
 }
@@ -77,8 +80,6 @@ const (
 // Progress takes a certificate that has brought the node to a height or a round of it, the age of its head, and
 // when the next certificate is overdue.
 func (t *Touch) Progress(height uint64, headAge, overdueAt, now time.Duration) {
-	// Those seats may be of another set by now.
-	t.collectors = nil
 	t.noticeFreeze(now)
 	isAhead := func(p *peerset.Peer) bool { return p.Seat >= 0 && Trails(height, p.Claimed) }
 	if t.lost && (headAge > youngHead || slices.ContainsFunc(t.Peers.All(), isAhead)) {
@@ -105,12 +106,13 @@ func (t *Touch) isFresh(p *peerset.Peer) bool { return p.FreshAsOf >= t.lostAt }
 
 // Skipped takes the seats that have just been sent the node's own skip.
 func (t *Touch) Skipped(collectors []int, now time.Duration) {
+	t.skippedIn = t.Peers.Members()
 	t.collectors, t.checkAt = collectors, now+t.farthest()+max(t.Pace.Patience()/4, 2*peer.AckDelay)
 }
 
 // checkPaths begins an inquiry early if a skip has not got through. That it merely has no answer yet is no cause.
 func (t *Touch) checkPaths(alarm *pace.Alarm) {
-	if t.collectors == nil || !alarm.Reached(t.checkAt) {
+	if t.collectors == nil || t.skippedIn != t.Peers.Members() || !alarm.Reached(t.checkAt) {
 		return
 	}
 	if t.inquiries == 0 && t.checkAt < t.askAt && slices.ContainsFunc(t.collectors, t.Peers.IsPathBroken) {

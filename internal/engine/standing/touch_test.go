@@ -44,13 +44,12 @@ func TestAPeerThatWasAskedMayUnlinkAndLoseItsSeatBeforeTheVerdict(t *testing.T) 
 	require.Zero(t, touch.Until())
 }
 
-func TestACollectorOfASkipMayLoseItsSeatWhileTheNodeIsOutOfTouch(t *testing.T) {
+func TestACollectorOfASkipMayLoseItsSeatBeforeItsPathIsChecked(t *testing.T) {
 	peers, members, seat := seatFour(t)
 	touch := standing.Touch{Peers: peers, Pace: pace.New(), WholeSet: true}
-	touch.Progress(1, 0, time.Second, 0)
+	touch.Progress(1, 0, time.Hour, 0)
 	touch.Skipped([]int{3}, 0)
-	// The node is frozen, and is then given an old block that shrinks the set.
+	// An old block that shrinks the set is no progress.
 	seat(members[:3])
-	touch.Progress(2, time.Minute, 3*time.Minute, 2*time.Minute)
-	require.NotPanics(t, func() { touch.Watch(2, new(pace.NewAlarm(2*time.Minute))) })
+	require.Empty(t, touch.Watch(2, new(pace.NewAlarm(time.Minute))))
 }
