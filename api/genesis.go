@@ -91,13 +91,17 @@ func (f *fields) terms(m *harborv1.Terms) chain.Terms {
 
 // Genesis makes the message for a ledger's genesis.
 func Genesis(g *chain.Genesis) *harborv1.Genesis {
-	return &harborv1.Genesis{
+	m := &harborv1.Genesis{
 		Network: g.Network.String(), LedgerId: uint32(g.Ledger), Name: g.Name, Slot: uint32(g.Slot),
 		TimeMs: uint64(g.Time), ProviderHeight: g.ProviderHeight, Updates: LogEnd(g.Updates),
 		Validators: Validators(g.Validators), Settings: Settings(&g.Settings), Terms: Terms(g.Terms),
 		FirstState: g.FirstState.String(), Rules: g.Rules, StateLimitMib: g.StateTerms.LimitMiB, StatePrice: g.StateTerms.Price,
 		BlockGapMs: uint64(g.BlockGap),
 	}
+	if g.Module != (chain.Hash{}) {
+		m.Module = g.Module.String()
+	}
+	return m
 }
 
 // ParseGenesis reads a ledger's genesis.
@@ -112,6 +116,9 @@ func ParseGenesis(m *harborv1.Genesis) (*chain.Genesis, error) {
 		FirstState: f.hash("first_state", m.GetFirstState()), Rules: m.GetRules(),
 		StateTerms: chain.StateTerms{LimitMiB: m.GetStateLimitMib(), Price: m.GetStatePrice()},
 		BlockGap:   chain.Duration(m.GetBlockGapMs()),
+	}
+	if m.GetModule() != "" {
+		g.Module = f.hash("module", m.GetModule())
 	}
 	if f.err != nil {
 		return nil, f.err

@@ -59,6 +59,8 @@ const (
 	NoticeReturns
 	// NoticeBlockGap carries a consumer's new block gap; see GapNotice.
 	NoticeBlockGap
+	// NoticeModule carries the hash of a consumer's new module; see ModuleNotice.
+	NoticeModule
 )
 
 // A Notice is news for one consumer, which it cannot skip because it is in the log.

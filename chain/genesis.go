@@ -24,6 +24,8 @@ type Genesis struct {
 	StateTerms StateTerms `json:"state_terms,omitzero" codec:"added"`
 	// BlockGap is a consumer's first gap between quick blocks, or 0.
 	BlockGap Duration `json:"block_gap,omitempty" codec:"added"`
+	// Module is the SHA-256 of the module that a consumer starts with, or zero if it runs a native program.
+	Module Hash `json:"module,omitzero" codec:"added"`
 }
 
 // StartOn sets the version of Harbor's own rules that the ledger starts on.

@@ -887,7 +887,9 @@ type Genesis struct {
 	StateLimitMib uint32 `protobuf:"varint,13,opt,name=state_limit_mib,json=stateLimitMib,proto3" json:"state_limit_mib,omitempty"`
 	StatePrice    uint64 `protobuf:"varint,14,opt,name=state_price,json=statePrice,proto3" json:"state_price,omitempty"`
 	// A consumer's first gap between quick blocks, or 0 if it makes none.
-	BlockGapMs    uint64 `protobuf:"varint,15,opt,name=block_gap_ms,json=blockGapMs,proto3" json:"block_gap_ms,omitempty"`
+	BlockGapMs uint64 `protobuf:"varint,15,opt,name=block_gap_ms,json=blockGapMs,proto3" json:"block_gap_ms,omitempty"`
+	// The SHA-256 of the module that a consumer starts with. Empty if it runs a native program.
+	Module        string `protobuf:"bytes,16,opt,name=module,proto3" json:"module,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,6 +1029,13 @@ func (x *Genesis) GetBlockGapMs() uint64 {
 	return 0
 }
 
+func (x *Genesis) GetModule() string {
+	if x != nil {
+		return x.Module
+	}
+	return ""
+}
+
 var File_harbor_v1_chain_proto protoreflect.FileDescriptor
 
 const file_harbor_v1_chain_proto_rawDesc = "" +
@@ -1102,7 +1111,7 @@ const file_harbor_v1_chain_proto_rawDesc = "" +
 	"\x05Terms\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x10\n" +
-	"\x03fee\x18\x03 \x01(\x04R\x03fee\"\x88\x04\n" +
+	"\x03fee\x18\x03 \x01(\x04R\x03fee\"\xa0\x04\n" +
 	"\aGenesis\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x1b\n" +
 	"\tledger_id\x18\x02 \x01(\rR\bledgerId\x12\x12\n" +
@@ -1124,7 +1133,8 @@ const file_harbor_v1_chain_proto_rawDesc = "" +
 	"\vstate_price\x18\x0e \x01(\x04R\n" +
 	"statePrice\x12 \n" +
 	"\fblock_gap_ms\x18\x0f \x01(\x04R\n" +
-	"blockGapMsB\x15Z\x13harbor/api/harborv1b\x06proto3"
+	"blockGapMs\x12\x16\n" +
+	"\x06module\x18\x10 \x01(\tR\x06moduleB\x15Z\x13harbor/api/harborv1b\x06proto3"
 
 var (
 	file_harbor_v1_chain_proto_rawDescOnce sync.Once

@@ -100,6 +100,10 @@ const (
 	// LedgerServiceGetFirstStateProcedure is the fully-qualified name of the LedgerService's
 	// GetFirstState RPC.
 	LedgerServiceGetFirstStateProcedure = "/harbor.v1.LedgerService/GetFirstState"
+	// LedgerServicePutModuleProcedure is the fully-qualified name of the LedgerService's PutModule RPC.
+	LedgerServicePutModuleProcedure = "/harbor.v1.LedgerService/PutModule"
+	// LedgerServiceGetModuleProcedure is the fully-qualified name of the LedgerService's GetModule RPC.
+	LedgerServiceGetModuleProcedure = "/harbor.v1.LedgerService/GetModule"
 	// LedgerServiceExportProcedure is the fully-qualified name of the LedgerService's Export RPC.
 	LedgerServiceExportProcedure = "/harbor.v1.LedgerService/Export"
 )
@@ -158,6 +162,10 @@ type LedgerServiceClient interface {
 	PutFirstState(context.Context) (*connect.ClientStreamForClientSimple[PutFirstStateRequest, PutFirstStateResponse], error)
 	// Fetches a first state from a provider node.
 	GetFirstState(context.Context, *GetFirstStateRequest) (*connect.ServerStreamForClient[GetFirstStateResponse], error)
+	// Gives a provider node the module that a launch or a proposed upgrade names.
+	PutModule(context.Context) (*connect.ClientStreamForClientSimple[PutModuleRequest, PutModuleResponse], error)
+	// Fetches a module. A validator's nodes have those of every ledger, and a follower those of its own.
+	GetModule(context.Context, *GetModuleRequest) (*connect.ServerStreamForClient[GetModuleResponse], error)
 	// The newest certified state, as a snapshot file.
 	Export(context.Context, *ExportRequest) (*connect.ServerStreamForClient[ExportResponse], error)
 }
@@ -329,6 +337,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetFirstState")),
 			connect.WithClientOptions(opts...),
 		),
+		putModule: connect.NewClient[PutModuleRequest, PutModuleResponse](
+			httpClient,
+			baseURL+LedgerServicePutModuleProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("PutModule")),
+			connect.WithClientOptions(opts...),
+		),
+		getModule: connect.NewClient[GetModuleRequest, GetModuleResponse](
+			httpClient,
+			baseURL+LedgerServiceGetModuleProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetModule")),
+			connect.WithClientOptions(opts...),
+		),
 		export: connect.NewClient[ExportRequest, ExportResponse](
 			httpClient,
 			baseURL+LedgerServiceExportProcedure,
@@ -366,6 +386,8 @@ type ledgerServiceClient struct {
 	waitTurn       *connect.Client[WaitTurnRequest, WaitTurnResponse]
 	putFirstState  *connect.Client[PutFirstStateRequest, PutFirstStateResponse]
 	getFirstState  *connect.Client[GetFirstStateRequest, GetFirstStateResponse]
+	putModule      *connect.Client[PutModuleRequest, PutModuleResponse]
+	getModule      *connect.Client[GetModuleRequest, GetModuleResponse]
 	export         *connect.Client[ExportRequest, ExportResponse]
 }
 
@@ -579,6 +601,16 @@ func (c *ledgerServiceClient) GetFirstState(ctx context.Context, req *GetFirstSt
 	return c.getFirstState.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// PutModule calls harbor.v1.LedgerService.PutModule.
+func (c *ledgerServiceClient) PutModule(ctx context.Context) (*connect.ClientStreamForClientSimple[PutModuleRequest, PutModuleResponse], error) {
+	return c.putModule.CallClientStreamSimple(ctx)
+}
+
+// GetModule calls harbor.v1.LedgerService.GetModule.
+func (c *ledgerServiceClient) GetModule(ctx context.Context, req *GetModuleRequest) (*connect.ServerStreamForClient[GetModuleResponse], error) {
+	return c.getModule.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // Export calls harbor.v1.LedgerService.Export.
 func (c *ledgerServiceClient) Export(ctx context.Context, req *ExportRequest) (*connect.ServerStreamForClient[ExportResponse], error) {
 	return c.export.CallServerStream(ctx, connect.NewRequest(req))
@@ -638,6 +670,10 @@ type LedgerServiceHandler interface {
 	PutFirstState(context.Context, *connect.ClientStream[PutFirstStateRequest]) (*PutFirstStateResponse, error)
 	// Fetches a first state from a provider node.
 	GetFirstState(context.Context, *GetFirstStateRequest, *connect.ServerStream[GetFirstStateResponse]) error
+	// Gives a provider node the module that a launch or a proposed upgrade names.
+	PutModule(context.Context, *connect.ClientStream[PutModuleRequest]) (*PutModuleResponse, error)
+	// Fetches a module. A validator's nodes have those of every ledger, and a follower those of its own.
+	GetModule(context.Context, *GetModuleRequest, *connect.ServerStream[GetModuleResponse]) error
 	// The newest certified state, as a snapshot file.
 	Export(context.Context, *ExportRequest, *connect.ServerStream[ExportResponse]) error
 }
@@ -805,6 +841,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetFirstState")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServicePutModuleHandler := connect.NewClientStreamHandlerSimple(
+		LedgerServicePutModuleProcedure,
+		svc.PutModule,
+		connect.WithSchema(ledgerServiceMethods.ByName("PutModule")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetModuleHandler := connect.NewServerStreamHandlerSimple(
+		LedgerServiceGetModuleProcedure,
+		svc.GetModule,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetModule")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceExportHandler := connect.NewServerStreamHandlerSimple(
 		LedgerServiceExportProcedure,
 		svc.Export,
@@ -865,6 +913,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServicePutFirstStateHandler.ServeHTTP(w, r)
 		case LedgerServiceGetFirstStateProcedure:
 			ledgerServiceGetFirstStateHandler.ServeHTTP(w, r)
+		case LedgerServicePutModuleProcedure:
+			ledgerServicePutModuleHandler.ServeHTTP(w, r)
+		case LedgerServiceGetModuleProcedure:
+			ledgerServiceGetModuleHandler.ServeHTTP(w, r)
 		case LedgerServiceExportProcedure:
 			ledgerServiceExportHandler.ServeHTTP(w, r)
 		default:
@@ -978,6 +1030,14 @@ func (UnimplementedLedgerServiceHandler) PutFirstState(context.Context, *connect
 
 func (UnimplementedLedgerServiceHandler) GetFirstState(context.Context, *GetFirstStateRequest, *connect.ServerStream[GetFirstStateResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.GetFirstState is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) PutModule(context.Context, *connect.ClientStream[PutModuleRequest]) (*PutModuleResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.PutModule is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetModule(context.Context, *GetModuleRequest, *connect.ServerStream[GetModuleResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.GetModule is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) Export(context.Context, *ExportRequest, *connect.ServerStream[ExportResponse]) error {

@@ -4224,6 +4224,185 @@ func (x *GetFirstStateResponse) GetData() []byte {
 	return nil
 }
 
+type PutModuleRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It counts only in the first message.
+	Sha256 string `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// The next part of the module's file.
+	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutModuleRequest) Reset() {
+	*x = PutModuleRequest{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutModuleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutModuleRequest) ProtoMessage() {}
+
+func (x *PutModuleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutModuleRequest.ProtoReflect.Descriptor instead.
+func (*PutModuleRequest) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *PutModuleRequest) GetSha256() string {
+	if x != nil {
+		return x.Sha256
+	}
+	return ""
+}
+
+func (x *PutModuleRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type PutModuleResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutModuleResponse) Reset() {
+	*x = PutModuleResponse{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutModuleResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutModuleResponse) ProtoMessage() {}
+
+func (x *PutModuleResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutModuleResponse.ProtoReflect.Descriptor instead.
+func (*PutModuleResponse) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{64}
+}
+
+type GetModuleRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sha256        string                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetModuleRequest) Reset() {
+	*x = GetModuleRequest{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetModuleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetModuleRequest) ProtoMessage() {}
+
+func (x *GetModuleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetModuleRequest.ProtoReflect.Descriptor instead.
+func (*GetModuleRequest) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *GetModuleRequest) GetSha256() string {
+	if x != nil {
+		return x.Sha256
+	}
+	return ""
+}
+
+type GetModuleResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next part of the module's file.
+	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetModuleResponse) Reset() {
+	*x = GetModuleResponse{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetModuleResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetModuleResponse) ProtoMessage() {}
+
+func (x *GetModuleResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetModuleResponse.ProtoReflect.Descriptor instead.
+func (*GetModuleResponse) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *GetModuleResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // A node answers with the state after the last block that it holds, whether or not it is current.
 type ExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4235,7 +4414,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[63]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4247,7 +4426,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[63]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4260,7 +4439,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ExportRequest) GetMinHeight() uint64 {
@@ -4282,7 +4461,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[64]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4294,7 +4473,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[64]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4307,7 +4486,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ExportResponse) GetBlock() *CertifiedHeader {
@@ -4645,13 +4824,21 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x14GetFirstStateRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\"+\n" +
 	"\x15GetFirstStateResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\">\n" +
+	"\x10PutModuleRequest\x12\x16\n" +
+	"\x06sha256\x18\x01 \x01(\tR\x06sha256\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x13\n" +
+	"\x11PutModuleResponse\"*\n" +
+	"\x10GetModuleRequest\x12\x16\n" +
+	"\x06sha256\x18\x01 \x01(\tR\x06sha256\"'\n" +
+	"\x11GetModuleResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\".\n" +
 	"\rExportRequest\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x01 \x01(\x04R\tminHeight\"V\n" +
 	"\x0eExportResponse\x120\n" +
 	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data2\xe6\x0f\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data2\xfa\x10\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetStatus\x12\x1b.harbor.v1.GetStatusRequest\x1a\x1c.harbor.v1.GetStatusResponse\x12I\n" +
 	"\n" +
@@ -4680,7 +4867,9 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\aDeliver\x12\x19.harbor.v1.DeliverRequest\x1a\x1a.harbor.v1.DeliverResponse\x12C\n" +
 	"\bWaitTurn\x12\x1a.harbor.v1.WaitTurnRequest\x1a\x1b.harbor.v1.WaitTurnResponse\x12T\n" +
 	"\rPutFirstState\x12\x1f.harbor.v1.PutFirstStateRequest\x1a .harbor.v1.PutFirstStateResponse(\x01\x12T\n" +
-	"\rGetFirstState\x12\x1f.harbor.v1.GetFirstStateRequest\x1a .harbor.v1.GetFirstStateResponse0\x01\x12?\n" +
+	"\rGetFirstState\x12\x1f.harbor.v1.GetFirstStateRequest\x1a .harbor.v1.GetFirstStateResponse0\x01\x12H\n" +
+	"\tPutModule\x12\x1b.harbor.v1.PutModuleRequest\x1a\x1c.harbor.v1.PutModuleResponse(\x01\x12H\n" +
+	"\tGetModule\x12\x1b.harbor.v1.GetModuleRequest\x1a\x1c.harbor.v1.GetModuleResponse0\x01\x12?\n" +
 	"\x06Export\x12\x18.harbor.v1.ExportRequest\x1a\x19.harbor.v1.ExportResponse0\x01B\x15Z\x13harbor/api/harborv1b\x06proto3"
 
 var (
@@ -4695,7 +4884,7 @@ func file_harbor_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_harbor_v1_ledger_proto_rawDescData
 }
 
-var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),       // 0: harbor.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 1: harbor.v1.GetStatusResponse
@@ -4760,64 +4949,68 @@ var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*PutFirstStateResponse)(nil),  // 60: harbor.v1.PutFirstStateResponse
 	(*GetFirstStateRequest)(nil),   // 61: harbor.v1.GetFirstStateRequest
 	(*GetFirstStateResponse)(nil),  // 62: harbor.v1.GetFirstStateResponse
-	(*ExportRequest)(nil),          // 63: harbor.v1.ExportRequest
-	(*ExportResponse)(nil),         // 64: harbor.v1.ExportResponse
-	(*Terms)(nil),                  // 65: harbor.v1.Terms
-	(*Settings)(nil),               // 66: harbor.v1.Settings
-	(*Genesis)(nil),                // 67: harbor.v1.Genesis
-	(*CertifiedHeader)(nil),        // 68: harbor.v1.CertifiedHeader
-	(*ProvenResult)(nil),           // 69: harbor.v1.ProvenResult
-	(*Validator)(nil),              // 70: harbor.v1.Validator
-	(*Result)(nil),                 // 71: harbor.v1.Result
-	(*Event)(nil),                  // 72: harbor.v1.Event
-	(*Certificate)(nil),            // 73: harbor.v1.Certificate
-	(*LogEnd)(nil),                 // 74: harbor.v1.LogEnd
+	(*PutModuleRequest)(nil),       // 63: harbor.v1.PutModuleRequest
+	(*PutModuleResponse)(nil),      // 64: harbor.v1.PutModuleResponse
+	(*GetModuleRequest)(nil),       // 65: harbor.v1.GetModuleRequest
+	(*GetModuleResponse)(nil),      // 66: harbor.v1.GetModuleResponse
+	(*ExportRequest)(nil),          // 67: harbor.v1.ExportRequest
+	(*ExportResponse)(nil),         // 68: harbor.v1.ExportResponse
+	(*Terms)(nil),                  // 69: harbor.v1.Terms
+	(*Settings)(nil),               // 70: harbor.v1.Settings
+	(*Genesis)(nil),                // 71: harbor.v1.Genesis
+	(*CertifiedHeader)(nil),        // 72: harbor.v1.CertifiedHeader
+	(*ProvenResult)(nil),           // 73: harbor.v1.ProvenResult
+	(*Validator)(nil),              // 74: harbor.v1.Validator
+	(*Result)(nil),                 // 75: harbor.v1.Result
+	(*Event)(nil),                  // 76: harbor.v1.Event
+	(*Certificate)(nil),            // 77: harbor.v1.Certificate
+	(*LogEnd)(nil),                 // 78: harbor.v1.LogEnd
 }
 var file_harbor_v1_ledger_proto_depIdxs = []int32{
-	65, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
-	66, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
+	69, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
+	70, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
 	2,  // 2: harbor.v1.GetStatusResponse.node:type_name -> harbor.v1.NodeStatus
 	3,  // 3: harbor.v1.NodeStatus.closings:type_name -> harbor.v1.Closing
 	6,  // 4: harbor.v1.GetApplicationResponse.endorsements:type_name -> harbor.v1.Endorsement
-	67, // 5: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
+	71, // 5: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
 	12, // 6: harbor.v1.Progress.refusals:type_name -> harbor.v1.Refusal
 	13, // 7: harbor.v1.Progress.receipts:type_name -> harbor.v1.Receipts
-	68, // 8: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
-	69, // 9: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
+	72, // 8: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
+	73, // 9: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
 	16, // 10: harbor.v1.GetTransactionResponse.transaction:type_name -> harbor.v1.Transaction
-	69, // 11: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
-	68, // 12: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
+	73, // 11: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
+	72, // 12: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
 	17, // 13: harbor.v1.Transaction.operations:type_name -> harbor.v1.Operation
-	68, // 14: harbor.v1.GetStandingResponse.block:type_name -> harbor.v1.CertifiedHeader
+	72, // 14: harbor.v1.GetStandingResponse.block:type_name -> harbor.v1.CertifiedHeader
 	20, // 15: harbor.v1.GetStandingResponse.trail:type_name -> harbor.v1.Step
 	21, // 16: harbor.v1.GetStandingResponse.whereabouts:type_name -> harbor.v1.Whereabouts
-	68, // 17: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
-	68, // 18: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
-	68, // 19: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
+	72, // 17: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
+	72, // 18: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
+	72, // 19: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
 	32, // 20: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
-	68, // 21: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
-	70, // 22: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
-	68, // 23: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
+	72, // 21: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
+	74, // 22: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
+	72, // 23: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
 	16, // 24: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
-	71, // 25: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
-	72, // 26: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
-	73, // 27: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
-	70, // 28: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
+	75, // 25: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
+	76, // 26: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
+	77, // 27: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
+	74, // 28: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
 	39, // 29: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
-	68, // 30: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
+	72, // 30: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
 	42, // 31: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
 	45, // 32: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
 	42, // 33: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
 	42, // 34: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
-	72, // 35: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
+	76, // 35: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
 	48, // 36: harbor.v1.GetHistoryResponse.blocks:type_name -> harbor.v1.HistoryBlock
 	13, // 37: harbor.v1.HistoryBlock.results:type_name -> harbor.v1.Receipts
-	74, // 38: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
-	74, // 39: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
-	74, // 40: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
-	70, // 41: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
-	66, // 42: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
-	68, // 43: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
+	78, // 38: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
+	78, // 39: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
+	78, // 40: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
+	74, // 41: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
+	70, // 42: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
+	72, // 43: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
 	0,  // 44: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
 	7,  // 45: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
 	4,  // 46: harbor.v1.LedgerService.GetApplication:input_type -> harbor.v1.GetApplicationRequest
@@ -4844,36 +5037,40 @@ var file_harbor_v1_ledger_proto_depIdxs = []int32{
 	57, // 67: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
 	59, // 68: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
 	61, // 69: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
-	63, // 70: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
-	1,  // 71: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
-	8,  // 72: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
-	5,  // 73: harbor.v1.LedgerService.GetApplication:output_type -> harbor.v1.GetApplicationResponse
-	11, // 74: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
-	11, // 75: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
-	11, // 76: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
-	15, // 77: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
-	19, // 78: harbor.v1.LedgerService.GetStanding:output_type -> harbor.v1.GetStandingResponse
-	23, // 79: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
-	25, // 80: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
-	27, // 81: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
-	29, // 82: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
-	31, // 83: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
-	34, // 84: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
-	36, // 85: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
-	38, // 86: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
-	41, // 87: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
-	44, // 88: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
-	47, // 89: harbor.v1.LedgerService.GetHistory:output_type -> harbor.v1.GetHistoryResponse
-	50, // 90: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
-	52, // 91: harbor.v1.LedgerService.GetTransfers:output_type -> harbor.v1.GetTransfersResponse
-	54, // 92: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
-	56, // 93: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
-	58, // 94: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
-	60, // 95: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
-	62, // 96: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
-	64, // 97: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
-	71, // [71:98] is the sub-list for method output_type
-	44, // [44:71] is the sub-list for method input_type
+	63, // 70: harbor.v1.LedgerService.PutModule:input_type -> harbor.v1.PutModuleRequest
+	65, // 71: harbor.v1.LedgerService.GetModule:input_type -> harbor.v1.GetModuleRequest
+	67, // 72: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
+	1,  // 73: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
+	8,  // 74: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
+	5,  // 75: harbor.v1.LedgerService.GetApplication:output_type -> harbor.v1.GetApplicationResponse
+	11, // 76: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
+	11, // 77: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
+	11, // 78: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
+	15, // 79: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
+	19, // 80: harbor.v1.LedgerService.GetStanding:output_type -> harbor.v1.GetStandingResponse
+	23, // 81: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
+	25, // 82: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
+	27, // 83: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
+	29, // 84: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
+	31, // 85: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
+	34, // 86: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
+	36, // 87: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
+	38, // 88: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
+	41, // 89: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
+	44, // 90: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
+	47, // 91: harbor.v1.LedgerService.GetHistory:output_type -> harbor.v1.GetHistoryResponse
+	50, // 92: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
+	52, // 93: harbor.v1.LedgerService.GetTransfers:output_type -> harbor.v1.GetTransfersResponse
+	54, // 94: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
+	56, // 95: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
+	58, // 96: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
+	60, // 97: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
+	62, // 98: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
+	64, // 99: harbor.v1.LedgerService.PutModule:output_type -> harbor.v1.PutModuleResponse
+	66, // 100: harbor.v1.LedgerService.GetModule:output_type -> harbor.v1.GetModuleResponse
+	68, // 101: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
+	73, // [73:102] is the sub-list for method output_type
+	44, // [44:73] is the sub-list for method input_type
 	44, // [44:44] is the sub-list for extension type_name
 	44, // [44:44] is the sub-list for extension extendee
 	0,  // [0:44] is the sub-list for field type_name
@@ -4891,7 +5088,7 @@ func file_harbor_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_harbor_v1_ledger_proto_rawDesc), len(file_harbor_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   65,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -86,7 +86,7 @@ func (g *Gate) admit(tx *chain.Tx) (Pledge, error) {
 	watched := g.machine.rules.Watch.take()
 	defer watched.release()
 	g.decoder.reset()
-	decoded := g.decoder.decode(g.machine.rules.Application, g.Head, tx, &watched)
+	decoded := g.decoder.decode(g.machine.rules.After(g.Head).Application, g.Head, tx, &watched)
 	charge := g.Head.chargeFor(tx)
 	switch err := g.Head.check(g.view, decoded); {
 	case err != nil && g.machine.forgives(g.view, tx, err):

@@ -48,7 +48,7 @@ type Building struct {
 
 // Begin is Build without the end. It makes room for about so many transactions in all.
 func (m *Machine) Begin(offer Offer, expected int) (*Building, error) {
-	return m.begin(m.rules, offer, expected, false)
+	return m.begin(m.rules.After(m.head), offer, expected, false)
 }
 
 func (m *Machine) begin(rules Rules, offer Offer, expected int, isCertified bool) (*Building, error) {

@@ -13,16 +13,16 @@ var ErrDiverged = errors.New("running the block gives another result than its he
 // Execute runs a whole block that follows the head. It checks no signature of a transaction or of
 // the attendance, so the block must have a certificate.
 func (m *Machine) Execute(block *chain.Block) (executed *Executed, err error) {
-	m.rules.Watch.withMoreStack(func() { executed, err = m.execute(m.rules, block) })
-	if err == nil || m.rules.Application.Interpreted == nil || block.Header.Parent != m.head.Hash {
+	rules := m.rules.After(m.head)
+	rules.Watch.withMoreStack(func() { executed, err = m.execute(rules, block) })
+	if err == nil || rules.Application.Interpreted == nil || block.Header.Parent != m.head.Hash {
 		return executed, err
 	}
 	// A quorum has run the block, so the likeliest cause is that the module was miscompiled for this processor.
-	interpreted, failure := m.rules.Application.Interpreted()
+	interpreted, failure := rules.Application.Interpreted()
 	if failure != nil {
 		return nil, errors.Join(err, failure)
 	}
-	rules := m.rules
 	rules.Application = interpreted
 	return m.execute(rules, block)
 }

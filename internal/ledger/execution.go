@@ -44,7 +44,7 @@ func (e *Executed) Discard() { e.draft.Discard() }
 // An execution is a block on its way through the steps of a Building.
 type execution struct {
 	*Machine
-	// rules are the machine's, unless the block is being run again interpreted.
+	// rules have the application that runs this block.
 	rules Rules
 	draft *state.Draft
 	run   *app.Run
@@ -302,6 +302,9 @@ func (x *execution) finish() (*Executed, error) {
 	parent := x.head
 	head := &Head{Domain: parent.Domain, Height: x.role.Height, Time: x.role.Time, Signers: parent.NextSigners, Rules: x.role.Rules}
 	head.Outcome = x.rules.Role.End(x.role)
+	if err := head.loadModule(x.rules, parent, x.draft); err != nil {
+		return nil, err
+	}
 	head.Room = x.room.after(x.run.Growth(), head.StateTerms).within(head.Rules)
 	x.results.add(&chain.Result{Failure: failure, Events: append(x.ownEvents, x.run.TakeEvents()...)})
 	if attendance := x.body.Attendance; attendance != nil {

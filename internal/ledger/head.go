@@ -8,8 +8,11 @@ import (
 
 // Rules are all that differs from one ledger to another.
 type Rules struct {
-	Role        Role
+	Role Role
+	// Application is the native one. After gives the one in force, which may be a module.
 	Application *app.Application
+	// LoadModule returns the module that has a hash, and may take seconds. It is nil where there are no modules.
+	LoadModule func(chain.Hash) (*app.Application, error)
 	// Watch may be nil.
 	Watch *Watch
 }
@@ -34,6 +37,9 @@ type Head struct {
 	Absent []string
 	// Rota decides who leads. It is nil before chain.FairRules.
 	Rota *schedule.Rota
+	// Module is the hash of the module that runs the next block, or zero if a native program does.
+	Module chain.Hash
+	loaded *app.Application
 }
 
 // Schedule returns who leads the next height or, if the set stays, one that comes so many after it.

@@ -75,6 +75,9 @@ func Start(rules Rules, genesis *chain.Genesis, tree *state.Tree) (*Machine, err
 	own, before := run.Context(namespace, moment), &Head{Hash: head.Hash}
 	head.store(own, before)
 	head.turnRota(own, before, "")
+	if err := head.loadModule(rules, before, draft); err != nil {
+		return nil, err
+	}
 	draft.Commit()
 	return &Machine{rules: rules, tree: tree, head: head}, nil
 }
@@ -102,7 +105,7 @@ func Resume(rules Rules, genesis *chain.Genesis, tree *state.Tree, header *chain
 	var errSigners, errNext error
 	head.Signers, errSigners = chain.NewSet(signersCell.Get(view))
 	head.NextSigners, errNext = chain.NewSet(nextSignersCell.Get(view))
-	if err := errors.Join(errSigners, errNext); err != nil {
+	if err := errors.Join(errSigners, errNext, head.loadModule(rules, new(Head), version)); err != nil {
 		return nil, err
 	}
 	return &Machine{rules: rules, tree: tree, head: head, recent: loadRecent(view)}, nil
@@ -159,7 +162,7 @@ func (m *Machine) Saved(id chain.TxID) bool {
 
 // Supported returns ErrUnsupportedVersion if this program cannot run the next block.
 func (m *Machine) Supported() error {
-	if terms, have := m.head.Terms, m.rules.Application.Version; terms.Version > have {
+	if terms, have := m.head.Terms, m.rules.Application.Version; terms.Version > have && m.head.loaded == nil {
 		return fmt.Errorf("%w: block %d needs version %d of %s, and this program has %d; install the newer one",
 			ErrUnsupportedVersion, m.head.Height+1, terms.Version, terms.Application, have)
 	}
@@ -180,7 +183,7 @@ func (m *Machine) Commit(e *Executed) {
 
 // TryDelivery returns the error that a block of that time would meet in applying a delivery.
 func (m *Machine) TryDelivery(delivery *chain.Delivery, now chain.Time) error {
-	x := m.newExecution(m.rules, max(now, m.head.Time+1))
+	x := m.newExecution(m.rules.After(m.head), max(now, m.head.Time+1))
 	defer x.draft.Discard()
 	return x.deliver(delivery)
 }

@@ -26,6 +26,7 @@ import (
 	"harbor/internal/node/server"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/sandbox/shelf"
 	"harbor/internal/signer/shift"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk"
@@ -42,8 +43,11 @@ type Config struct {
 	Genesis *chain.Genesis
 	// FirstState is the path of a snapshot file. It is read only while Dir holds no later snapshot.
 	FirstState string
-	// Application is nil on the provider.
+	// Application is the native one. It is nil on the provider, and on a ledger that was launched from a module.
 	Application *app.Application
+	// LoadModule gets each module that the ledger comes to. Modules is the folder from which the API serves them.
+	LoadModule func(context.Context, chain.Hash) (*app.Application, error)
+	Modules    shelf.Shelf
 	// Validator is the name that the node is judged by, whatever its keys. A follower has none.
 	Validator string
 	// OpenSigner is nil for a follower. It is called before Dir is opened, and the node closes what it returns.
@@ -144,6 +148,10 @@ func RulesFor(genesis *chain.Genesis, application *app.Application) (ledger.Rule
 	if genesis.Ledger == chain.ProviderID {
 		return ledger.Rules{Role: provider.NewRole(), Application: provider.Application}, provider.Application.Check()
 	}
+	if genesis.Module != (chain.Hash{}) {
+		// No block of such a ledger needs native code.
+		return ledger.Rules{Role: consumer.NewRole(), Application: &app.Application{Name: genesis.Terms.Application}}, nil
+	}
 	if application == nil || application.Name != genesis.Terms.Application {
 		return ledger.Rules{}, fmt.Errorf("%s runs the application %q, which this program lacks", genesis.Name, genesis.Terms.Application)
 	}
@@ -186,6 +194,9 @@ func start(n *Node) (_ *Node, err error) {
 	n.metrics = newMetrics(n)
 	n.Retire(config.Retired)
 	n.handlers = &handlerWatch{log: n.config.Log, metrics: n.metrics}
+	if config.LoadModule != nil {
+		n.rules.LoadModule = n.lineage.loadModule
+	}
 	n.rules.Watch = n.lineage.watch
 	n.rules.Watch.OnFault, n.rules.Watch.Quarantine = n.handlers.onFault, n.openQuarantine()
 	// It starts first, since a restart may meet the same handler as it replays a block.
@@ -385,7 +396,7 @@ func (n *Node) startAPI() (err error) {
 		}
 	}
 	n.api, err = server.Listen(n.config.APIListen, service{n}, server.Options{
-		FirstStates: n.config.FirstStates, Scratch: n.config.Dir, Endorse: n.endorse, History: history,
+		FirstStates: n.config.FirstStates, Modules: n.config.Modules, Scratch: n.config.Dir, Endorse: n.endorse, History: history,
 		Metrics: n.metrics.registry, Root: n.pages(), Log: n.config.Log,
 	})
 	return err

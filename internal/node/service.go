@@ -54,6 +54,9 @@ func (s service) Status() (status server.Status) {
 	if err := s.handlers.stuck(); err != nil {
 		status.CaughtUp, status.Stalled, status.Problem = false, true, err.Error()
 	}
+	if lack := s.lineage.modules.problem.Load(); lack != nil {
+		status.Problem = (*lack).Error()
+	}
 	s.judge(&status)
 	if status.Problem == "" && (!status.CaughtUp || status.Stalled) {
 		status.Problem = mismatchProblem(s.newest.Load().NextSigners, s.mesh.Mismatches(), status.Peers)

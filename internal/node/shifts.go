@@ -24,7 +24,8 @@ type SharedSigner interface {
 // A lineage is the nodes that one process runs in turn. With a SharedSigner, each change of shift ends one and starts
 // the next. The first is always a follower.
 type lineage struct {
-	newest atomic.Pointer[Node]
+	modules moduleLoader
+	newest  atomic.Pointer[Node]
 	// All of them share these, since the state refers to them.
 	dir   *disk.Dir
 	watch *ledger.Watch

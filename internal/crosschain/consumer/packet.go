@@ -90,6 +90,10 @@ func (p *progress) takeNews(c *app.Context, update *chain.Update) {
 			if notice.Terms != nil {
 				p.Terms = *notice.Terms
 			}
+		case chain.NoticeModule:
+			if module, carried := notice.Module(); carried {
+				ledger.SetModule(c, module)
+			}
 		case chain.NoticeStateTerms:
 			if terms, carried := notice.StateTerms(); carried && c.Rules >= chain.AssetRules {
 				stateTermsCell.Set(c, terms)

@@ -86,6 +86,7 @@ func (role) Start(c *app.Context, genesis *chain.Genesis) (ledger.Outcome, error
 	}
 	p.trust(c, set)
 	p.moveP(c, launch, set)
+	ledger.SetModule(c, genesis.Module)
 	progressCell.Set(c, p)
 	if c.Rules >= chain.AssetRules {
 		stateTermsCell.Set(c, genesis.StateTerms)

@@ -34,12 +34,14 @@ type NewLedger struct {
 	HandoverHeight uint64 `json:"handover_height,omitempty" codec:"added"`
 	// BlockGap, unless it is zero, has the ledger make quick blocks.
 	BlockGap chain.Duration `json:"block_gap,omitempty" codec:"added"`
+	// Module, unless it is zero, is the ledger's application. Otherwise validators run a program that they have installed.
+	Module chain.Module `json:"module,omitzero" codec:"added"`
 }
 
 // FirstRules is the version of Harbor's rules that the launch needs.
 func (n NewLedger) FirstRules() uint32 {
 	switch {
-	case n.BlockGap > 0:
+	case n.BlockGap > 0, n.Module != chain.Module{}:
 		return chain.ProvenRules
 	case n.HandoverHeight > 0:
 		return chain.FairRules
@@ -63,8 +65,12 @@ func (n NewLedger) Check() error {
 		return errors.New("the application's version must be 1 or more")
 	case max(n.Terms.Fee, n.FirstStateBytes, n.Deposit, n.HandoverHeight) > chain.MaxAmount:
 		return fmt.Errorf("the fee, the first state's size, the deposit or the handover height is over the limit of %d", chain.MaxAmount)
+	case n.Module == chain.Module{}:
+		return nil
+	case n.Module.Version != n.Terms.Version:
+		return errors.New("the module must be the version that the terms name")
 	}
-	return nil
+	return n.Module.Check()
 }
 
 func (n NewLedger) propose(c *app.Context, launcher chain.Address) (*ledgers.Record, error) {
@@ -79,13 +85,23 @@ func (n NewLedger) propose(c *app.Context, launcher chain.Address) (*ledgers.Rec
 	}
 	r.SetStateTerms(c, n.StateTerms)
 	r.SetBlockGap(c, n.BlockGap)
-	if n.Succession == (chain.Succession{}) {
-		return r, nil
-	}
-	if err := r.Claim(c, n.Succession, n.HandoverHeight); err != nil {
+	if err := n.claimLine(c, r); err != nil {
 		return nil, err
 	}
-	return r, transfer.CheckSuccession(c, n.Succession)
+	if n.Module != (chain.Module{}) {
+		r.StartFrom(c, n.Module)
+	}
+	return r, nil
+}
+
+func (n NewLedger) claimLine(c *app.Context, r *ledgers.Record) error {
+	if n.Succession == (chain.Succession{}) {
+		return nil
+	}
+	if err := r.Claim(c, n.Succession, n.HandoverHeight); err != nil {
+		return err
+	}
+	return transfer.CheckSuccession(c, n.Succession)
 }
 
 func checkStateLimit(c *app.Context, terms chain.StateTerms) error {
@@ -127,7 +143,7 @@ func (b Ballot) Check() error { return cmp.Or(chain.CheckName(b.Validator), b.Mo
 
 // FirstRules is the version of Harbor's rules that the vote needs.
 func (b Ballot) FirstRules() uint32 {
-	if b.Motion.ChangesGap() {
+	if b.Motion.ChangesGap() || b.Motion.Proposal() > 0 {
 		return chain.ProvenRules
 	}
 	if b.Motion.ChangesState() {
@@ -196,6 +212,8 @@ func prepare(c *app.Context, m Motion) (carryOut func(*news), err error) {
 	switch {
 	case m.Retire != nil:
 		return prepareRetirement(c, *m.Retire)
+	case m.Proposal() > 0:
+		return prepareUpgrade(c, m.Terms.Ledger, m.Proposal())
 	case m.Terms != nil:
 		return prepareTerms(c, m)
 	default:
@@ -228,6 +246,9 @@ func prepareTerms(c *app.Context, m Motion) (func(*news), error) {
 	}
 	if c.Rules >= chain.StrictRules && r.ID == chain.ProviderID && m.Terms.Version > r.Terms.Version {
 		return nil, app.ErrInvalid.Because("no program has version %d of the provider's application, so every node would stop", m.Terms.Version)
+	}
+	if err := checkVersionVote(c, r, m.Terms.Version); err != nil {
+		return nil, err
 	}
 	var oldState chain.StateTerms
 	// A read costs work, which must stay the same for a vote under the first rules.

@@ -198,6 +198,7 @@ var LedgerQuery = app.NewQuery("ledger", func(v *app.View, request LedgerRequest
 // A LedgerDetail is a ledger with all else that a validator weighs before it approves or changes it.
 type LedgerDetail struct {
 	Ledger
+	Code
 	StateTerms chain.StateTerms `json:"state_terms"`
 	// BlockGap is 0 unless the ledger makes quick blocks.
 	BlockGap chain.Duration `json:"block_gap,omitempty"`
@@ -221,7 +222,7 @@ var LedgerDetailQuery = app.NewQuery("ledger-detail", func(v *app.View, request 
 	return LedgerDetail{
 		Ledger:     describeLedger(v, r, ledgers.DeadlinesUnder(v, settingsOf(v))),
 		StateTerms: r.StateTerms(v), ProviderRules: v.Rules, Contested: r.State == StateLaunching && r.IsContested(v),
-		Succession: ledgers.SuccessionOf(v, r.ID), BlockGap: r.BlockGap(v),
+		Succession: ledgers.SuccessionOf(v, r.ID), BlockGap: r.BlockGap(v), Code: describeCode(v, r),
 	}, nil
 })
 

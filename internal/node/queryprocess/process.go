@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"sync"
 	"time"
 
 	"harbor/app"
+	"harbor/internal/sandbox/shelf"
 )
 
 // A process is the node's end of one child. It serves one call at a time.
@@ -22,16 +22,8 @@ type process struct {
 	trace        trace
 }
 
-// ownProgram avoids the program's path where it can, since after an upgrade that may hold another version.
-func ownProgram() (string, error) {
-	if runtime.GOOS == "linux" {
-		return "/proc/self/exe", nil
-	}
-	return os.Executable()
-}
-
 func start() (*process, error) {
-	program, err := ownProgram()
+	program, err := shelf.RunningProgram()
 	if err != nil {
 		return nil, err
 	}

@@ -70,7 +70,7 @@ func (s *service) PutFirstState(ctx context.Context, stream *connect.ClientStrea
 	}
 	// A part that cannot be removed is only litter.
 	defer func() { _ = file.Cleanup() }()
-	size, err := s.receiveFile(ctx, stream, file, limit)
+	size, err := receiveFile(ctx, s, stream, (*harborv1.PutFirstStateRequest).GetData, file, limit)
 	if err != nil {
 		return nil, err
 	}
@@ -91,13 +91,13 @@ func (s *service) PutFirstState(ctx context.Context, stream *connect.ClientStrea
 	return new(harborv1.PutFirstStateResponse), err
 }
 
-func (s *service) receiveFile(ctx context.Context, stream *connect.ClientStream[harborv1.PutFirstStateRequest], file io.Writer, limit int64) (size int64, _ error) {
+func receiveFile[Part any](ctx context.Context, s *service, stream *connect.ClientStream[Part], data func(*Part) []byte, file io.Writer, limit int64) (size int64, _ error) {
 	end := time.Now().Add(uploadWithin)
 	for more := true; more; more = stream.Receive() {
-		if size += int64(len(stream.Msg().Data)); size > limit {
+		if size += int64(len(data(stream.Msg()))); size > limit {
 			return 0, refuse(connect.CodeInvalidArgument, "the file is over the %d bytes that its launch allows", limit)
 		}
-		if _, err := file.Write(stream.Msg().Data); err != nil {
+		if _, err := file.Write(data(stream.Msg())); err != nil {
 			return 0, s.diskError(err)
 		}
 		callOf(ctx).readWithin(min(slowAfter, time.Until(end)))

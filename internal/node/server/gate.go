@@ -38,6 +38,8 @@ var procedures = map[string]procedure{
 	harborv1.LedgerServiceDeliverProcedure:       {largeRequests: true},
 	harborv1.LedgerServicePutFirstStateProcedure: {largeRequests: true, manyRequests: true, maxFiles: 4},
 	harborv1.LedgerServiceGetFirstStateProcedure: {maxFiles: 32},
+	harborv1.LedgerServicePutModuleProcedure:     {largeRequests: true, manyRequests: true, maxFiles: 4},
+	harborv1.LedgerServiceGetModuleProcedure:     {maxFiles: 32},
 	harborv1.LedgerServiceExportProcedure:        {maxFiles: 2},
 	"/metrics":                                   {maxFiles: 8},
 

@@ -13,12 +13,15 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/internal/sandbox/shelf"
 )
 
 // Options may all be left zero.
 type Options struct {
 	// FirstStates is the folder in which a provider's node keeps first states, each named by its root.
 	FirstStates string
+	// Modules is where the node's home keeps modules. Without it the node serves none.
+	Modules shelf.Shelf
 	// Scratch is where an export is written while it is sent. The default is the system's.
 	Scratch string
 	// Endorse returns the validator's signatures of chain.DescriptionDigest. It is nil for a follower.

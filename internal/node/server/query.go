@@ -19,9 +19,13 @@ import (
 )
 
 func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*harborv1.QueryResponse, error) {
-	application := s.node.Rules().Application
+	application := s.application()
 	query := application.Query(request.Name)
 	if query == nil {
+		// The query may come with an upgrade that this node has yet to reach.
+		if head, _ := s.node.Head(); head.Height < request.MinHeight {
+			return nil, checkHeight(head, request.MinHeight)
+		}
 		names := []string{app.Balance.Name(), app.Supply.Name()}
 		for _, known := range application.Queries {
 			names = append(names, known.Name())
@@ -33,11 +37,14 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 	}
 	isConsumersOwn, slots := s.node.Genesis().Ledger != chain.ProviderID && !app.IsCommon(query), s.workers
 	if isConsumersOwn {
-		slots = s.applicationWorkers[query.Name()]
+		slots = s.workersOf(query.Name())
 	}
 	response := new(harborv1.QueryResponse)
 	// Before the first block there is no header to prove anything under.
 	return response, s.withState(ctx, max(request.MinHeight, 1), slots, func(head *ledger.Head, version *state.Version) error {
+		if s.node.Rules().After(head).Application != application {
+			return refuse(connect.CodeUnavailable, "the ledger's application was upgraded while the query waited; ask again")
+		}
 		var reader app.Reader = version
 		if request.Prove {
 			recorder := version.Record()
@@ -46,14 +53,15 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 		}
 		response.Height, response.TimeMs = head.Height, uint64(head.Time)
 		moment := head.Moment()
-		// Reading the rules and the terms puts them in the proof, where the client finds them.
+		// Reading the rules, the terms and the module's hash puts them in the proof, where the client finds them.
 		moment.Rules = app.RulesOf(reader)
 		// The lease comes with the terms.
 		if head.Domain.Ledger != chain.ProviderID {
 			consumer.TermsOf(reader, moment.Rules)
+			ledger.ModuleOf(reader, moment.Rules)
 			response.LeaseEndMs, response.NodeTimeMs = uint64(head.LeaseEnd), uint64(chain.TimeOf(time.Now()))
 		}
-		if err := s.answer(query, request, reader, moment, response); err != nil {
+		if err := s.answer(application, query, request, reader, moment, response); err != nil {
 			return err
 		}
 		if !request.Prove || request.KnownHeight == head.Height {
@@ -67,14 +75,23 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 	})
 }
 
+// workersOf returns a query's share of the applicationWorkers.
+func (s *service) workersOf(query string) workers {
+	share, found := s.shares.Load(query)
+	if !found {
+		share, _ = s.shares.LoadOrStore(query, s.applicationWorkers.atMost(maxWorkers))
+	}
+	return share.(workers)
+}
+
 // answer runs a query, and puts its answer or its failure in the response.
-func (s *service) answer(query app.AnyQuery, request *harborv1.QueryRequest, reader app.Reader, moment app.Moment, response *harborv1.QueryResponse) error {
+func (s *service) answer(application *app.Application, query app.AnyQuery, request *harborv1.QueryRequest, reader app.Reader, moment app.Moment, response *harborv1.QueryResponse) error {
 	var answer []byte
 	var failure error
 	text := []byte(request.RequestJson)
 	if err := s.runaways.run(query.Name(), reader, func(lent app.Reader) {
 		failure = s.node.Rules().Watch.Query(query.Name(), lent, func(watched app.Reader) (err error) {
-			answer, err = s.queries.Answer(s.node.Rules().Application, query, watched, moment, text)
+			answer, err = s.queries.Answer(application, query, watched, moment, text)
 			return err
 		})
 	}); err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"harbor/api"
-	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
@@ -44,8 +44,9 @@ type service struct {
 	workers, relayWorkers workers
 	ahead                 readAhead
 	// applicationWorkers run a consumer's own queries, which may take seconds, so that no other read waits for one.
-	// They are by the query's name, and no query gets all of them.
-	applicationWorkers map[string]workers
+	// No query gets all of them: shares has its part, by its name.
+	applicationWorkers workers
+	shares             sync.Map
 	// marshalerWorkers are the same for reads that call a builder's marshalers.
 	marshalerWorkers workers
 	// loader lets one whole state be checked or written at a time.
@@ -56,7 +57,7 @@ type service struct {
 	portioning workers
 	// headerReads bounds the files that are open for reads too short to queue for.
 	headerReads         chan struct{}
-	description         atomic.Pointer[harborv1.GetApplicationResponse]
+	description         atomic.Pointer[description]
 	runaways            runaways
 	queries, marshalers *queryprocess.Pool
 }
@@ -65,15 +66,11 @@ func newService(node Node, options Options) *service {
 	options.Log = cmp.Or(options.Log, slog.Default())
 	// Only a size below one is an error.
 	attendance, _ := lru.New[uint64, *attendanceRecord](2 * api.MaxAttendanceBlocks)
-	all, byQuery := newWorkers(maxWorkers+1), map[string]workers{}
-	for _, query := range node.Rules().Application.AllQueries() {
-		byQuery[query.Name()] = all.atMost(maxWorkers)
-	}
 	return &service{
 		node: node, options: options, watchers: newHub(node), proofs: newProver(node), attendance: attendance,
 		workers: newWorkers(maxWorkers), relayWorkers: newWorkers(maxWorkers), loader: newWorkers(1),
 		entry: newWorkers(maxBatches), portioning: newWorkers(1), headerReads: make(chan struct{}, maxHeaderReads),
-		applicationWorkers: byQuery, queries: queryprocess.NewPool(options.Log),
+		applicationWorkers: newWorkers(maxWorkers + 1), queries: queryprocess.NewPool(options.Log),
 		marshalerWorkers: newWorkers(maxWorkers), marshalers: queryprocess.NewPool(options.Log),
 	}
 }

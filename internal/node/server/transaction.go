@@ -79,7 +79,11 @@ func (s *service) decodeTx(raw []byte, deadline time.Time) (*harborv1.Transactio
 		return nil, err
 	}
 	return api.Transaction(tx, func(operation chain.Operation) []byte {
-		return s.marshalers.Arguments(s.node.Rules().Application, operation, deadline)
+		// Each call of a module ends, but a block may need thousands.
+		if s.runsModule() && time.Now().After(deadline) {
+			return nil
+		}
+		return s.marshalers.Arguments(s.application(), operation, deadline)
 	}), nil
 }
 
@@ -87,7 +91,7 @@ func (s *service) decodeTx(raw []byte, deadline time.Time) (*harborv1.Transactio
 // wait behind one that loops do not each add as much again.
 func (s *service) show(ctx context.Context, limit time.Duration, read func(deadline time.Time) error) error {
 	deadline, slots := time.Now().Add(limit), s.workers
-	if queryprocess.IsBuilders(s.node.Rules().Application) {
+	if s.runsModule() || queryprocess.IsBuilders(s.application()) {
 		slots = s.marshalerWorkers
 	}
 	return slots.read(ctx, func() error { return read(deadline) })

@@ -69,7 +69,7 @@ func assign(folder string, ledgers []provider.Ledger, self string, free int64) *
 		switch {
 		case l.State == provider.StateRetired:
 			r.give(l.FirstState, Place{Approved: true})
-		case l.State != provider.StateLaunching || l.ApprovedPower > l.SetPower/3 || slices.Contains(l.Approvals, self):
+		case IsBacked(&l, self):
 			r.give(l.FirstState, Place{Bytes: int64(l.FirstStateBytes), Approved: true})
 		case l.FirstStateBytes <= firststate.MaxBytes:
 			waiting = append(waiting, l)

@@ -119,6 +119,7 @@ func (r *Record) lapse(c *app.Context) error {
 		handovers.Delete(c, r.ID)
 	}
 	r.forgetBlockGap(c)
+	r.forgetCode(c)
 	c.Emit(chain.Event{Kind: EventLapsed, Subject: r.Name})
 	return r.endWait(c)
 }
@@ -186,6 +187,9 @@ func (r *Record) RecordGenesis(c *app.Context, set *chain.Set, updates chain.Log
 		Domain: chain.Domain{Ledger: r.ID}, Name: r.Name, Slot: r.Slot, Time: c.Time, ProviderHeight: c.Height,
 		Updates: updates, Validators: set.Members(), Settings: *settings, Terms: r.Terms, FirstState: r.Bid.FirstState,
 		StateTerms: r.StateTerms(c), BlockGap: r.BlockGap(&c.View),
+	}
+	if c.Rules >= chain.ProvenRules {
+		genesis.Module = r.Module(c).Hash
 	}
 	genesis.StartOn(c.Rules)
 	geneses.Set(c, r.ID, genesis)

@@ -13,6 +13,7 @@ import (
 
 // A Motion is one change that needs a quorum. Exactly one of Retire, Settings and Terms is set,
 // except that Settings beside Terms change that ledger's state terms: see StateLimit.
+// ForProposal makes the motion for a new module.
 // Votes add up only if their motions are the same in every field.
 type Motion struct {
 	// Retire is the id of a consumer to give notice to.
@@ -58,6 +59,8 @@ func (m Motion) Check() error {
 		return errors.New("the change of terms has neither a version nor a fee, nor a limit or price of state")
 	case m.Terms != nil && m.Terms.Fee != nil && *m.Terms.Fee > chain.MaxAmount:
 		return fmt.Errorf("the fee is over the limit of %d", chain.MaxAmount)
+	case m.Proposal() > 0:
+		return nil
 	case m.ChangesState():
 		_, stateErr := m.AmendState(chain.StateTerms{})
 		_, gapErr := m.AmendGap(0)

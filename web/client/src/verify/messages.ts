@@ -83,10 +83,11 @@ export function hashGenesis(g: api.Genesis): string {
   out.uint(s.doubleSignSlashPpm).uint(s.downtimeWindow).uint(s.downtimeSlashPpm).string(s.downtimeOutcome);
   out.string(terms.application).uint(terms.version).uint(terms.fee).hash(g.firstState);
   // Fields that were added later are left out when they and all after them are zero.
-  const hasGap = g.blockGapMs > 0n;
+  const hasGap = g.blockGapMs > 0n || g.module !== "";
   const hasStateTerms = g.stateLimitMib > 0 || g.statePrice > 0n || hasGap;
   if (g.rules > 0 || hasStateTerms) out.uint(g.rules);
   if (hasStateTerms) out.uint(g.stateLimitMib).uint(g.statePrice);
   if (hasGap) out.uint(g.blockGapMs);
+  if (g.module !== "") out.hash(g.module);
   return hashOf("genesis", out.finish());
 }

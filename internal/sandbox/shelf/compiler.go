@@ -1,0 +1,128 @@
+package shelf
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime/metrics"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"harbor/chain"
+	"harbor/internal/sandbox"
+	"harbor/internal/sandbox/vm"
+	"harbor/internal/sandbox/wasm"
+)
+
+// This file runs in the child that Compile starts.
+
+// compilerArgument comes before an order on the child's command line.
+const compilerArgument = "--compile-module"
+
+type order struct {
+	Shelf  Shelf
+	Module chain.Hash
+	Limits Limits
+}
+
+// An outcome is all that the child prints, unless it fails for a reason of its own.
+type outcome struct {
+	Label   Label
+	Refusal wasm.Refusal
+}
+
+// ServeCompiler belongs at the start of main. In a process that Compile has started, it does not return.
+func ServeCompiler() {
+	if len(os.Args) != 3 || os.Args[1] != compilerArgument {
+		return
+	}
+	var o order
+	if err := json.Unmarshal([]byte(os.Args[2]), &o); err != nil {
+		exit(Label{}, err)
+	}
+	go func() {
+		// Standard input carries nothing, and ends when the parent does.
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		os.Exit(1)
+	}()
+	if o.Limits != (Limits{}) {
+		go func() { exit(Label{}, o.Limits.await()) }()
+	}
+	exit(o.Shelf.compileHere(o.Module))
+}
+
+// exiting lets only one outcome be printed.
+var exiting sync.Mutex
+
+func exit(label Label, err error) {
+	exiting.Lock()
+	if refusal, isRefusal := errors.AsType[wasm.Refusal](err); err == nil || isRefusal {
+		err = json.NewEncoder(os.Stdout).Encode(outcome{label, refusal})
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+// await returns once this process is over a limit. The process watches itself, since the system's limits count Go's
+// reserved addresses as memory, differ on macOS, and end a process without a reason.
+func (l Limits) await() error {
+	memory := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		var usage unix.Rusage
+		if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
+			return err
+		}
+		if time.Duration(usage.Utime.Nano()+usage.Stime.Nano()) > l.Processor {
+			return wasm.Refusal(fmt.Sprintf("compiling it takes over %v of processor time", l.Processor))
+		}
+		if metrics.Read(memory); memory[0].Value.Uint64()-memory[1].Value.Uint64() > l.MemoryBytes {
+			return wasm.Refusal(fmt.Sprintf("compiling it takes over %d MiB of memory", l.MemoryBytes>>20))
+		}
+	}
+}
+
+func (s Shelf) compileHere(hash chain.Hash) (Label, error) {
+	// A supervisor and its node often want a module at the same moment. One compiles, and the other finds the result.
+	turn, err := s.Open(hash)
+	if err != nil {
+		return Label{}, err
+	}
+	defer func() { _ = turn.Close() }()
+	_ = unix.Flock(int(turn.Fd()), unix.LOCK_EX) // Without the lock, both do the work.
+	if label, err := s.readLabel(hash); err == nil {
+		return label, nil
+	}
+	code, err := s.Read(hash)
+	if err != nil {
+		return Label{}, err
+	}
+	module, err := sandbox.Load(code, sandbox.Options{Options: vm.Options{Cache: s.compiledPath(hash)}})
+	if err != nil {
+		return Label{}, errors.Join(err, os.RemoveAll(s.compiledPath(hash)))
+	}
+	label := Label{module.Application.Name, module.Application.Version}
+	text, err := json.Marshal(label)
+	return label, errors.Join(err, os.WriteFile(s.labelPath(hash), text, 0o600))
+}
+
+// labelPath names the file that is written last, and so shows that the module has passed.
+func (s Shelf) labelPath(hash chain.Hash) string {
+	return filepath.Join(s.compiledPath(hash), "label.json")
+}
+
+func (s Shelf) readLabel(hash chain.Hash) (label Label, _ error) {
+	text, err := os.ReadFile(s.labelPath(hash))
+	if err != nil {
+		return label, err
+	}
+	err = json.Unmarshal(text, &label)
+	return label, err
+}
