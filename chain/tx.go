@@ -1,11 +1,13 @@
 package chain
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"harbor/codec"
@@ -82,21 +84,48 @@ type Tx struct {
 // So an id alone tells which blocks could hold it, and when its absence is final.
 type TxID [32]byte
 
-// SignTx fills in the version, the signer and the schemes of body, and signs it.
+// SignTx is NewTx and WithSeal, for a key in memory.
 func SignTx(network Hash, key PrivateKey, body TxBody) (*Tx, error) {
-	body.Version = FormatVersion
 	body.Signer = Signer{Scheme: SchemeEd25519, Key: key.Public()}
-	body.Guard.Scheme = SchemeExpiry
-	raw := codec.Append(make([]byte, 0, 160), &body)
+	raw := body.encode()
 	signature := key.Sign(txDigest(network, raw))
 	return ParseTx(network, append(raw, signature[:]...))
+}
+
+// NewTx fills in the version, the signer and the schemes of body. The transaction has no signature yet.
+func NewTx(network Hash, key PublicKey, body TxBody) (*Tx, error) {
+	body.Signer = Signer{Scheme: SchemeEd25519, Key: key}
+	return ParseTx(network, append(body.encode(), make([]byte, len(Signature{}))...))
+}
+
+func (b *TxBody) encode() []byte {
+	b.Version, b.Guard.Scheme = FormatVersion, SchemeExpiry
+	return txCodec.Append(make([]byte, 0, 160), b)
+}
+
+// Digest returns what the sender signs.
+func (tx *Tx) Digest() Hash { return tx.digest }
+
+// WithSeal returns a copy of the transaction that has the sender's signature.
+func (tx *Tx) WithSeal(seal Seal) (*Tx, error) {
+	if !bytes.Equal(seal.Key, tx.Signer.Key[:]) {
+		return nil, fmt.Errorf("only the key of %v signs this transaction", tx.Sender)
+	}
+	return tx.withTrailer(seal.Signature[:]), nil
+}
+
+// withTrailer returns a copy of the transaction in which other bytes follow the body.
+func (tx *Tx) withTrailer(trailer []byte) *Tx {
+	other := *tx
+	other.Raw = slices.Concat(tx.Body(), trailer)
+	return &other
 }
 
 // ParseTx decodes a transaction, which keeps raw. It does not check the signature.
 func ParseTx(network Hash, raw []byte) (*Tx, error) {
 	tx, err := new(txSpace).decode(raw)
 	if err == nil {
-		tx.name(txDigest(network, tx.signedBytes()), tx.Signer.Key.Address())
+		tx.name(txDigest(network, tx.Body()), tx.Signer.Key.Address())
 	}
 	return tx, err
 }
@@ -133,7 +162,7 @@ func nameAll(batch *hashBatch, prefix []byte, txs []*Tx) {
 	var senders [hashBatchSize]Hash
 	for i, tx := range txs {
 		senders[i] = batch.digest(i)
-		batch.put(i, prefix, tx.signedBytes())
+		batch.put(i, prefix, tx.Body())
 	}
 	batch.sum(len(txs))
 	for i, tx := range txs {
@@ -145,7 +174,8 @@ func (tx *Tx) name(digest Hash, sender Address) {
 	tx.digest, tx.Sender, tx.ID = digest, sender, newTxID(tx.Guard.Expiry, digest)
 }
 
-func (tx *Tx) signedBytes() []byte { return tx.Raw[:len(tx.Raw)-len(Signature{})] }
+// Body returns the bytes that are signed, from which the id follows.
+func (tx *Tx) Body() []byte { return tx.Raw[:len(tx.Raw)-len(Signature{})] }
 
 // txsPerAllocation bounds what a list of malformed transactions can make a node allocate.
 const txsPerAllocation = 256

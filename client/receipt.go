@@ -58,7 +58,7 @@ func (r *Receipt) withMemoOf(tx *chain.Tx) *Receipt {
 		return r
 	}
 	full := *r
-	full.Memo, full.TxBody = tx.Memo, slices.Clone(tx.Raw[:len(tx.Raw)-len(chain.Signature{})])
+	full.Memo, full.TxBody = tx.Memo, slices.Clone(tx.Body())
 	return &full
 }
 

@@ -45,7 +45,7 @@ func (e *SeriesError) Unwrap() error { return e.Err }
 // succeeded. Many go into one block, and each is signed when its turn comes, so a series may be of any
 // length. It returns the receipts of those that succeeded, and a *SeriesError unless all did.
 // Once ctx has ended, it may take 5 s more to learn whether the receipts still count.
-func (l *Ledger) SendSeries(ctx context.Context, key chain.PrivateKey, drafts []Draft) ([]*Receipt, error) {
+func (l *Ledger) SendSeries(ctx context.Context, key Signer, drafts []Draft) ([]*Receipt, error) {
 	for i := 1; i < len(drafts); i++ {
 		if drafts[i].After != nil {
 			return nil, &SeriesError{Err: fmt.Errorf("draft %d has an After, which only the first of a series may have", i)}
@@ -85,7 +85,7 @@ func (s *series) run(ctx context.Context, drafts []Draft) ([]*Receipt, error) {
 	for len(receipts) < len(drafts) {
 		var unsent error
 		for next := len(receipts) + len(s.signed); unsent == nil && next < min(len(drafts), len(receipts)+min(firstUnderWay+len(receipts), mostUnderWay)); next++ {
-			unsent = s.send(drafts[next])
+			unsent = s.send(ctx, drafts[next])
 		}
 		if len(s.signed) == 0 {
 			return receipts, &SeriesError{Index: len(receipts), Err: unsent}
@@ -103,7 +103,7 @@ func (s *series) run(ctx context.Context, drafts []Draft) ([]*Receipt, error) {
 // A series is the transactions that are under way, oldest first.
 type series struct {
 	sender   *Sender
-	key      chain.PrivateKey
+	key      Signer
 	prices   *Status
 	signed   []*chain.Tx
 	outcomes []chan conclusion
@@ -111,7 +111,7 @@ type series struct {
 	succeeded *chain.Tx
 }
 
-func (s *series) send(draft Draft) error {
+func (s *series) send(ctx context.Context, draft Draft) error {
 	if draft.MaxFee == 0 {
 		draft.MaxFee = s.prices.MaxFee(draft.Operations)
 	}
@@ -119,7 +119,7 @@ func (s *series) send(draft Draft) error {
 	if len(s.signed) > 0 {
 		draft.After = &s.signed[len(s.signed)-1].ID
 	}
-	tx, err := Sign(s.sender.ledger.domain, s.key, draft)
+	tx, err := SignWith(ctx, s.sender.ledger.domain, s.key, draft)
 	if err != nil {
 		return err
 	}

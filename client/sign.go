@@ -32,8 +32,38 @@ type Draft struct {
 	Expiry chain.Time
 }
 
-// Sign signs a draft without any node. Each call makes a different transaction.
-func Sign(domain chain.Domain, key chain.PrivateKey, draft Draft) (*chain.Tx, error) {
+// Sign is SignWith for a key that answers at once.
+func Sign(domain chain.Domain, key Signer, draft Draft) (*chain.Tx, error) {
+	return SignWith(context.Background(), domain, key, draft)
+}
+
+// SignWith signs a draft without any node. Each call makes a different transaction, whose lifetime begins before the key is asked.
+func SignWith(ctx context.Context, domain chain.Domain, key Signer, draft Draft) (*chain.Tx, error) {
+	tx, err := Unsigned(domain, key.AccountKey(), draft)
+	if err != nil {
+		return nil, err
+	}
+	signedAt.Add(tx.ID, time.Now())
+	seal, err := sealOf(ctx, key, tx.Digest())
+	if err != nil {
+		return nil, err
+	}
+	return tx.WithSeal(seal)
+}
+
+// Unsigned returns the transaction that a key would sign for a draft.
+func Unsigned(domain chain.Domain, key chain.AccountKey, draft Draft) (*chain.Tx, error) {
+	body, err := draft.body(domain.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	if len(key) != len(chain.PublicKey{}) {
+		return nil, fmt.Errorf("a public key has 32 bytes, not %d", len(key))
+	}
+	return chain.NewTx(domain.Network, chain.PublicKey(key), *body)
+}
+
+func (draft *Draft) body(ledger chain.LedgerID) (*chain.TxBody, error) {
 	lifetime := cmp.Or(draft.Lifetime, DefaultLifetime)
 	switch {
 	case lifetime < 0 || lifetime > chain.MaxTxLifetime.Std():
@@ -43,15 +73,11 @@ func Sign(domain chain.Domain, key chain.PrivateKey, draft Draft) (*chain.Tx, er
 	case len(draft.Operations) > chain.MaxOperations:
 		return nil, fmt.Errorf("a transaction has at most %d operations, not %d", chain.MaxOperations, len(draft.Operations))
 	}
-	tx, err := chain.SignTx(domain.Network, key, chain.TxBody{
-		Ledger: domain.Ledger,
+	return &chain.TxBody{
+		Ledger: ledger,
 		Guard:  chain.Guard{Expiry: cmp.Or(draft.Expiry, chain.TimeOf(time.Now().Add(lifetime))), Salt: rand.Uint32()},
 		MaxFee: draft.MaxFee, After: draft.After, Memo: draft.Memo, Operations: draft.Operations,
-	})
-	if err == nil {
-		signedAt.Add(tx.ID, time.Now())
-	}
-	return tx, err
+	}, nil
 }
 
 // signedAt holds when this process signed its latest transactions. Nobody knew their ids before, so each is a nonce,
@@ -73,7 +99,7 @@ func (c *Client) isJustSigned(tx *chain.Tx) bool {
 
 // Sign signs a draft for this ledger. Without a MaxFee it asks a node for the ledger's prices, which
 // is safe because a false answer cannot raise what is charged.
-func (l *Ledger) Sign(ctx context.Context, key chain.PrivateKey, draft Draft) (*chain.Tx, error) {
+func (l *Ledger) Sign(ctx context.Context, key Signer, draft Draft) (*chain.Tx, error) {
 	if draft.MaxFee == 0 {
 		status, err := l.Status(ctx)
 		if err != nil {
@@ -81,5 +107,5 @@ func (l *Ledger) Sign(ctx context.Context, key chain.PrivateKey, draft Draft) (*
 		}
 		draft.MaxFee = status.MaxFee(draft.Operations)
 	}
-	return Sign(l.domain, key, draft)
+	return SignWith(ctx, l.domain, key, draft)
 }

@@ -7,10 +7,11 @@ export { type Transfer, type TransferStatus, transferAt, transferOf } from "./ap
 export { formatAddress, parseAddress } from "./chain/address.js";
 export { Writer } from "./chain/codec.js";
 export type { Certificate, Domain, Header, SignedHeader } from "./chain/header.js";
-export { Key } from "./chain/key.js";
+export { addressOf, Key } from "./chain/key.js";
 export type { Event } from "./chain/result.js";
 export type { Validator } from "./chain/set.js";
-export { type Draft, type Operation, parseTransaction, sign, type Transaction } from "./chain/transaction.js";
+export { type Signer, webCryptoSigner } from "./chain/signer.js";
+export { type Draft, type Operation, parseTransaction, sign, signWith, type Transaction } from "./chain/transaction.js";
 export { Client } from "./client.js";
 export * from "./errors.js";
 export type { Application } from "./ledger/application.js";

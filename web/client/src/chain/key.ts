@@ -7,6 +7,12 @@ import { parseHex, Writer } from "./codec.js";
 /** The tag of an Ed25519 signer. */
 export const schemeEd25519 = 1;
 
+/** Returns the account of a public key in hexadecimal. */
+export function addressOf(publicKey: string): string {
+  const tagged = new Writer().byte(schemeEd25519).hash(publicKey).finish();
+  return formatAddress(sha256(tagged).subarray(0, addressLength));
+}
+
 /** A private key. The secret is a private field, so no log or JSON leaks it by accident. */
 export class Key {
   readonly #seed: Uint8Array;
@@ -21,8 +27,7 @@ export class Key {
     if (!/^[0-9a-f]{64}$/.test(seed)) throw new RangeError("a key's seed is 64 lower-case hexadecimal digits");
     this.#seed = parseHex(seed, 32);
     this.publicKey = bytesToHex(ed25519.getPublicKey(this.#seed));
-    const tagged = new Writer().byte(schemeEd25519).hash(this.publicKey).finish();
-    this.address = formatAddress(sha256(tagged).subarray(0, addressLength));
+    this.address = addressOf(this.publicKey);
   }
 
   /** Draws a key from the system's randomness. */

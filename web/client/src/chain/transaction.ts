@@ -2,7 +2,8 @@ import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { parseHex, Reader, Writer } from "./codec.js";
 import { digestOf } from "./hash.js";
 import { type Domain, formatVersion } from "./header.js";
-import { type Key, schemeEd25519 } from "./key.js";
+import { addressOf, Key, schemeEd25519, verifySignature } from "./key.js";
+import type { Signer } from "./signer.js";
 import { Moment } from "./time.js";
 
 /** How far ahead of its block a transaction may expire. */
@@ -62,6 +63,36 @@ export const signedAt = ({ bytes }: Transaction): Moment | undefined => signings
 
 /** Signs a draft without any node. */
 export function sign(domain: Domain, key: Key, draft: Draft): Transaction {
+  if (!(key instanceof Key)) throw new TypeError("sign takes a Key; use signWith for a key that lives elsewhere");
+  const body = writeBody(domain, key.publicKey, draft);
+  return finish(domain, draft, concatBytes(body, key.sign(digestOfBody(domain.network, body))), new Moment());
+}
+
+/** Is `sign` for any signer. The transaction's lifetime begins before the key is asked. */
+export async function signWith(
+  domain: Domain,
+  signer: Signer,
+  draft: Draft,
+  { signal }: { signal?: AbortSignal } = {},
+): Promise<Transaction> {
+  const [began, body] = [new Moment(), writeBody(domain, signer.publicKey, draft)];
+  const signature = await signatureOf(signer, digestOfBody(domain.network, body), signal);
+  return finish(domain, draft, concatBytes(body, signature), began);
+}
+
+/** Checks what a key elsewhere has signed. A node would only say that the transaction is for another network. */
+async function signatureOf(signer: Signer, digest: Uint8Array, signal?: AbortSignal): Promise<Uint8Array> {
+  const signature = await signer.sign(digest.slice(), { signal });
+  if (signer instanceof Key) return signature;
+  if (signature.length === signatureLength && verifySignature(signer.publicKey, digest, bytesToHex(signature))) {
+    return signature;
+  }
+  throw new Error(
+    `the signer of ${addressOf(signer.publicKey)} gave a bad signature; it must sign the digest as its message`,
+  );
+}
+
+function writeBody(domain: Domain, publicKey: string, draft: Draft): Uint8Array {
   const { operations, after, memo = "", maxFee = 0, expiryMs = Date.now() + defaultLifetimeMs } = draft;
   const salt = draft.salt ?? crypto.getRandomValues(new Uint32Array(1))[0] ?? 0;
   if (operations.length === 0 || operations.length > maxOperations) {
@@ -70,16 +101,19 @@ export function sign(domain: Domain, key: Key, draft: Draft): Transaction {
   if (utf8ToBytes(memo).length > maxMemoBytes) throw new RangeError(`a memo has at most ${maxMemoBytes} bytes`);
   if (salt >= 2 ** 32) throw new RangeError("a salt has at most 32 bits");
 
-  const out = new Writer().byte(formatVersion).uint(domain.ledger_id).byte(schemeEd25519).hash(key.publicKey);
+  const out = new Writer().byte(formatVersion).uint(domain.ledger_id).byte(schemeEd25519).hash(publicKey);
   out.byte(schemeExpiry).uint(expiryMs).uint(salt).uint(maxFee);
   if (after === undefined) out.byte(0);
   else out.byte(1).hash(after);
   out.string(memo).list(operations, (operation) => out.string(operation.kind).bytes(operation.body));
-  const body = out.finish();
-  const tx = parseTransaction(domain.network, concatBytes(body, key.sign(digestOfBody(domain.network, body))));
+  return out.finish();
+}
+
+function finish(domain: Domain, draft: Draft, bytes: Uint8Array, began: Moment): Transaction {
+  const tx = parseTransaction(domain.network, bytes);
   // With a salt of the caller's, the same bytes may have been signed and saved before.
-  if (draft.salt === undefined) signings.set(tx.bytes, new Moment());
-  const unchecked = builtInKinds(operations);
+  if (draft.salt === undefined) signings.set(tx.bytes, began);
+  const unchecked = builtInKinds(draft.operations);
   return unchecked.length > 0 ? { ...tx, unchecked } : tx;
 }
 

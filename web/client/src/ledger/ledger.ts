@@ -1,15 +1,15 @@
 import type { Description } from "../application/schema.js";
 import type { Domain, SignedHeader } from "../chain/header.js";
 import { parseExact, stringifyExact } from "../chain/json.js";
-import type { Key } from "../chain/key.js";
+import type { Signer } from "../chain/signer.js";
 import { Moment } from "../chain/time.js";
-import { builtInKinds, type Draft, sign, signedAt, type Transaction } from "../chain/transaction.js";
+import { builtInKinds, type Draft, signedAt, signWith, type Transaction } from "../chain/transaction.js";
 import { QueryError, UndecidedError, UnreachableError } from "../errors.js";
 import type { GetStatusResponse, QueryResponse } from "../gen/harbor/v1/ledger_pb.js";
 import type { Receipt } from "../light/receipt.js";
 import type { Standing } from "../light/standing.js";
 import { checkServes } from "../nodes/nodes.js";
-import { briefly, type Cancellable } from "../nodes/waiting.js";
+import { briefly, type Cancellable, untilAborted } from "../nodes/waiting.js";
 import type { Catalog, Entry } from "../standing/catalog.js";
 import { isOldMs, latestHeader } from "../verify/latest.js";
 import { Application, fetchDescription } from "./application.js";
@@ -74,12 +74,14 @@ export class Ledger {
    * Signs a draft. Without a `maxFee` it asks a node for the prices; a false answer cannot raise what is charged. It then
    * also throws an ArgumentError for a built-in operation that this ledger reads differently. With one, `send` does.
    */
-  async sign(key: Key, draft: Draft, options: Cancellable = {}): Promise<Transaction> {
-    if (draft.maxFee !== undefined) return sign(this.domain, key, draft);
+  async sign(signer: Signer, draft: Draft, options: Cancellable = {}): Promise<Transaction> {
+    const sign = (maxFee: number) =>
+      untilAborted(signWith(this.domain, signer, { ...draft, maxFee }, options), options.signal);
+    if (draft.maxFee !== undefined) return sign(draft.maxFee);
     await this.#confirmName(options.signal);
     const checked = this.#forms.check(builtInKinds(draft.operations), options.signal);
     const [status] = await Promise.all([this.statusUnverified(options), checked]);
-    const { unchecked: _, ...tx } = sign(this.domain, key, { ...draft, maxFee: likelyCost(status, draft) });
+    const { unchecked: _, ...tx } = await sign(likelyCost(status, draft));
     return tx;
   }
 
