@@ -31,7 +31,6 @@ import (
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/largestate"
-	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
 	"harbor/light"
 )
@@ -260,7 +259,7 @@ func drawNonce() (nonce chain.Hash) {
 }
 
 func (n *Node) loadFirstState() (*state.Tree, error) {
-	return disk.Read(n.config.FirstState, snapshot.Load)
+	return largestate.Scratch(largestate.EntriesIn(n.config.FirstState))
 }
 
 // with calls the engine under the hold, unless it never opened.

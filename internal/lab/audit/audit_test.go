@@ -90,7 +90,7 @@ var blockForgeries = []forgery{
 		quill.history.Reads = []history.Read{{Account: ledgertest.Address("bob"), Height: 8, Balance: ledgertest.Funds}}
 	}},
 	{"funds appear in the state", Supply, "its events add up to", func(_ *testing.T, _ *recording, _, quill *recorded) {
-		quill.late.balances[chain.Address{1}] = 1
+		quill.late.balances.changed[chain.Address{1}] = 1
 	}},
 	{"a burn leaves the supply as it was", Supply, "the supply is", func(_ *testing.T, _ *recording, own, _ *recorded) {
 		own.late.supply = own.first.supply

@@ -67,7 +67,7 @@ type askedRate struct {
 
 func newEarnings(stake *book, t *timeline, first *statement) *earnings {
 	e := &earnings{counter{invariant: Rewards}, stake, t, map[chain.Asset]*feePot{}, map[string]askedRate{}}
-	e.pot(chain.ProviderID).waiting = first.balances[chain.FeePool]
+	e.pot(chain.ProviderID).waiting = first.balances.of(chain.FeePool)
 	return e
 }
 

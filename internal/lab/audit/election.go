@@ -110,7 +110,7 @@ func (p *pool) check(b *block) error {
 	if b.rules < chain.FairRules {
 		p.gifts += p.giftsIn(b)
 	}
-	if held := p.funds.balances[p.account]; held != p.book.total+p.gifts {
+	if held := p.funds.balances.of(p.account); held != p.book.total+p.gifts {
 		return fmt.Errorf("the pool of stake holds %d, and all stake adds up to %d, besides %d of gifts", held, p.book.total, p.gifts)
 	}
 	if p.late == nil || p.late.height != b.Height {

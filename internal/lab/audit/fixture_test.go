@@ -37,9 +37,7 @@ type recorded struct {
 }
 
 func stateOf(t require.TestingT, l *ledgertest.Ledger) *statement {
-	state := l.Machine().Pin()
-	defer state.Release()
-	s, err := readStatement(state, state.Root(), l.Head().Moment())
+	s, err := readStatement(l.Machine().Pin(), l.Head().Moment())
 	require.NoError(t, err)
 	return s
 }
@@ -59,7 +57,7 @@ func (r *recording) take(t require.TestingT) {
 	for _, l := range append(slices.Clone(r.net.Consumers), r.net.Provider) {
 		r.lineages[l.Genesis.Name] = new(ledgertest.Ask(r.net.Provider, provider.LineageQuery, provider.LedgerRequest{ID: l.ID()}))
 		first := *r.firsts[l.Genesis.Name]
-		first.balances, first.credits = maps.Clone(first.balances), maps.Clone(first.credits)
+		first.balances, first.credits = balancesIn(first.balances.state), maps.Clone(first.credits)
 		one := &recorded{record: record{genesis: l.Genesis, first: &first, late: stateOf(t, l), history: new(history.Batch), sightings: map[uint64][]sighting{}}}
 		for _, source := range l.Blocks {
 			message := &harborv1.EncodedBlock{Block: api.CertifiedHeader(&source.CertifiedHeader), Body: source.Body.Encode()}

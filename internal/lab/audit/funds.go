@@ -13,7 +13,7 @@ import (
 // and the ledger's own state at a late height must hold exactly the balances that are left.
 type funds struct {
 	counter
-	balances map[chain.Address]uint64
+	balances balances
 	// supply is the first supply, with all that was minted and less all that was burned. A mint may take it up to limit.
 	supply, limit uint64
 	late          *statement
@@ -23,7 +23,7 @@ type funds struct {
 
 func newFunds(first, late *statement) *funds {
 	f := &funds{counter: counter{invariant: Supply}, balances: first.balances, credits: first.credits, late: late}
-	for _, balance := range first.balances {
+	for _, balance := range first.balances.stored {
 		f.supply += balance
 	}
 	if issue := first.currency.Issue; issue != nil {
@@ -97,7 +97,7 @@ func (f *funds) move(event chain.Event) error {
 	if !changesBalance(event) {
 		return nil
 	}
-	switch held := f.balances[event.From]; {
+	switch held := f.balances.of(event.From); {
 	case event.IsMint() && f.supply+event.Amount > f.limit:
 		return fmt.Errorf("a mint of %d took the supply over its cap of %d", event.Amount, f.limit)
 	case event.IsMint():
@@ -105,12 +105,12 @@ func (f *funds) move(event chain.Event) error {
 	case held < event.Amount:
 		return fmt.Errorf("%v spent %d while it held %d", event.From, event.Amount, held)
 	default:
-		f.balances[event.From] = held - event.Amount
+		f.balances.changed[event.From] = held - event.Amount
 	}
 	if event.Kind == chain.EventBurn {
 		f.supply -= event.Amount
 	} else {
-		f.balances[event.To] += event.Amount
+		f.balances.changed[event.To] = f.balances.of(event.To) + event.Amount
 	}
 	f.checked++
 	return nil
@@ -123,11 +123,9 @@ func (f *funds) compare(b *block) error {
 	case f.late.supply != f.supply:
 		return fmt.Errorf("the supply is %d, where the first supply, the mints and the burns add up to %d", f.late.supply, f.supply)
 	}
-	for _, accounts := range []map[chain.Address]uint64{f.balances, f.late.balances} {
-		for account := range accounts {
-			if f.late.balances[account] != f.balances[account] {
-				return fmt.Errorf("%v holds %d, where its events add up to %d", account, f.late.balances[account], f.balances[account])
-			}
+	for account := range mayDiffer(f.balances, f.late.balances) {
+		if held, due := f.late.balances.of(account), f.balances.of(account); held != due {
+			return fmt.Errorf("%v holds %d, where its events add up to %d", account, held, due)
 		}
 	}
 	if maps.DeleteFunc(f.credits, func(_ chain.Address, left uint64) bool { return left == 0 }); !maps.Equal(f.credits, f.late.credits) {
@@ -159,7 +157,7 @@ func (r *reads) check(b *block) error {
 		if read.Height < read.MinHeight {
 			return fmt.Errorf("a client that had seen height %d was answered from height %d", read.MinHeight, read.Height)
 		}
-		if balance := r.funds.balances[read.Account]; read.Height == b.Height && read.Balance != balance {
+		if balance := r.funds.balances.of(read.Account); read.Height == b.Height && read.Balance != balance {
 			return fmt.Errorf("a client was told that %v held %d, when it held %d", read.Account, read.Balance, balance)
 		}
 		r.checked++

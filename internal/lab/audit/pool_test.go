@@ -23,7 +23,7 @@ func TestWhatEarlierRulesLetUsersPayIntoThePoolOfStakeIsNoViolation(t *testing.T
 	n.Provider.MoveTo = chain.FairRules
 	n.Run(5 * chain.Second)
 	r.take(t)
-	require.Equal(t, r.firsts[chain.ProviderName].balances[chain.StakePool]+421, r.ledgers[chain.ProviderName].late.balances[chain.StakePool])
+	require.Equal(t, r.firsts[chain.ProviderName].balances.of(chain.StakePool)+421, r.ledgers[chain.ProviderName].late.balances.of(chain.StakePool))
 	_, err := r.audit()
 	require.NoError(t, err)
 

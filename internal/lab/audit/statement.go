@@ -7,8 +7,8 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/lab/assetmodel"
-	"harbor/internal/storage/disk"
-	"harbor/internal/storage/snapshot"
+	"harbor/internal/storage/largestate"
+	"harbor/internal/storage/state"
 )
 
 // A statement is what a ledger's own state says after one block. The audit starts from that of the
@@ -17,7 +17,7 @@ type statement struct {
 	height   uint64
 	root     chain.Hash
 	supply   uint64
-	balances map[chain.Address]uint64
+	balances balances
 	credits  map[chain.Address]uint64
 	assets   *assetmodel.State
 	currency app.CurrencyReport
@@ -27,17 +27,14 @@ type statement struct {
 	delegators map[string][]provider.Delegator
 }
 
-// readStatement lists a state. The provider's queries serve only to decode it.
-func readStatement(state app.Reader, root chain.Hash, at app.Moment) (*statement, error) {
-	view := app.NewUnmeteredView(state, app.Namespace, at)
-	s := &statement{height: at.Height, root: root, supply: view.Supply(), balances: map[chain.Address]uint64{}}
+// readStatement lists a state, which it keeps for its balances. The provider's queries serve only to decode it.
+func readStatement(version *state.Version, at app.Moment) (*statement, error) {
+	view := app.NewUnmeteredView(version, app.Namespace, at)
+	s := &statement{height: at.Height, root: version.Root(), supply: view.Supply(), balances: balancesIn(version)}
 	s.assets, s.credits = assetmodel.Read(view), maps.Collect(view.FeeCredits())
 	// That query never fails.
 	s.currency, _ = app.OwnCurrency.Answer(view, struct{}{})
 	s.bans = maps.Collect(app.AllBans(view))
-	for account, balance := range view.Balances(chain.Address{}) {
-		s.balances[account] = balance
-	}
 	if at.Ledger != chain.ProviderID {
 		return s, nil
 	}
@@ -63,11 +60,10 @@ func readStatement(state app.Reader, root chain.Hash, at app.Moment) (*statement
 
 // loadStatement lists the state in a snapshot file.
 func loadStatement(path string, at app.Moment) (*statement, error) {
-	tree, err := disk.Read(path, snapshot.Load)
+	tree, err := largestate.Scratch(largestate.EntriesIn(path))
 	if err != nil {
 		return nil, err
 	}
-	state := tree.Pin()
-	defer state.Release()
-	return readStatement(state, state.Root(), at)
+	// The garbage collector closes any files, once the audit of this ledger is over.
+	return readStatement(tree.Pin(), at)
 }

@@ -1,0 +1,100 @@
+#!/usr/bin/env bash
+# Measures four validators of one large ledger: their waits, cost and memory under load, and how soon one
+# signs again after a kill, a damaged page or a wipe. It needs Linux, root, iproute2, curl and jq.
+#
+#   scripts/large-state.sh bin 100000000 load:10000:300 load:2000:900 uniform:2000:120 kill damage wipe:1gbit
+#
+# Each step prints one line. Loads are load:RATE:SECONDS, and uniform draws all accounts equally often. The faults
+# strike v3 under 2,000 tx/s, and a wipe first slows its link to the given rate. A tenth of all payments open an account.
+# The nodes' pages are dropped from the system's cache every second, unless CACHED is set.
+set -euo pipefail
+PATH=$(cd "$1" && pwd):$PATH accounts=$2
+shift 2
+work=$(mktemp -d) near=hb$$-near far=hb$$-far started=()
+trap 'kill "${started[@]}" 2>/dev/null; wait; ip netns del $near; ip netns del $far; rm -rf "$work"' EXIT
+export HARBOR_HOME=$work/home
+
+ip netns add $near && ip netns add $far
+ip -n $near link add wire type veth peer name wire netns $far
+for side in $near:1 $far:2; do
+  ip -n "${side%:*}" -batch - <<<"address add 198.18.0.${side#*:}/24 dev wire"$'\n'"link set wire up"$'\n'"link set lo up"
+done
+
+harbor-lab layout --hosts 198.18.0.1,198.18.0.1,198.18.0.1,198.18.0.2 --index 0,1,2,3 --seed $RANDOM --genesis "$(date +%s)" \
+  --consumers 1 --accounts "$accounts" >/dev/null
+echo "layout: $SECONDS s"
+spaces=("$near" "$near" "$near" "$far")
+for i in 0 1 2 3; do
+  ip netns exec "${spaces[i]}" harbor validator run --home "$HARBOR_HOME/devnet/v$i" >"$work/v$i.log" 2>&1 &
+  started+=($!)
+  [ -n "${CACHED:-}" ] || while sleep 1; do
+    find "$HARBOR_HOME/devnet/v$i" -name 'paged-*' -exec dd if={} iflag=nocache count=0 \; 2>/dev/null || true
+  done &
+  started+=($!)
+done
+
+nodes() { harbor devnet nodes --json | jq -r ".[] | select(.ledger == \"quill\") | .$1"; }
+metric() { ip netns exec $near curl -sm 1 "$api/metrics" | awk "/^harbor_$1[{ ]/ { print \$2 }"; }
+since() { awk "BEGIN { printf \"%.1f\", $EPOCHREALTIME - $1 }"; }
+fault() { harbor-lab fault "$1" --validator v3 --ledger quill >/dev/null; }
+await() { until [ "$(metric "$1" || true)" = 1 ]; do sleep 0.1; done; }
+load=(ip netns exec "$near" harbor-lab load --ledger quill --new-payees 10% --json)
+
+# used prints each node's processor ticks, bytes written and peak KiB.
+used() {
+  for pid in $(nodes pid); do
+    echo "$(awk '{ print $14 + $15 }' "/proc/$pid/stat") $(awk '/^write_bytes|^VmHWM/ { printf "%s ", $2 }' "/proc/$pid/io" "/proc/$pid/status")"
+  done
+}
+
+measure() {
+  for pid in $(nodes pid); do echo 5 >"/proc/$pid/clear_refs"; done
+  used >"$work/before"
+  "${load[@]}" --rate "$1" --duration "$2s" "${@:3}" |
+    jq -j '.ledgers[0] | "saved \(.saved) of \(.sent), p50 \(.p50_ms), p99 \(.p99_ms), gap \(.longest_gap_ms) ms; "'
+  used | paste "$work/before" - | awk -v seconds="$2" '
+    { cores = cores sprintf(" %.3f", ($4 - $1) / 100 / seconds); peaks = peaks sprintf(" %d", $6 / 1024); written += $5 - $2 }
+    END { printf "cores%s; MiB%s; %.0f GB a day with the log\n", cores, peaks, written / NR / seconds * 86400 / 1e9 }'
+}
+
+# strike runs a command under load, with v3's node dead, and times the node's return.
+strike() {
+  "${load[@]}" --rate 2000 --duration 1h --drain 1s >/dev/null 2>&1 &
+  local loading=$! began
+  started+=("$loading")
+  sleep $((5 + RANDOM % 15))
+  fault kill && "$@"
+  began=$EPOCHREALTIME
+  fault restart && await caught_up && await signing
+  echo "signs after $(since "$began") s, at height $(metric height), with a peak of $(used | awk 'END { printf "%d", $3 / 1024 }') MiB"
+  kill "$loading"
+  wait "$loading" || true
+}
+
+# The mark is what a node leaves once it has met the damage.
+damage() {
+  local file
+  file=$(find "$(nodes dir | tail -n 1)" -name 'paged-*.pages-*' -size +8M -size -13M | shuf -n 1)
+  dd if=/dev/zero of="$file" bs=4096 seek=1000 count=1 conv=notrunc status=none
+  touch "${file%pages-*}doubted"
+}
+
+began=$EPOCHREALTIME
+sleep 1
+api=$(nodes api | tail -n 1)
+await caught_up && await signing
+echo "first start: $(since "$began") s"
+sleep 10
+for step in "$@"; do
+  IFS=: read -r kind rate seconds <<<"$step"
+  echo -n "$step: "
+  case $kind in
+  load) measure "$rate" "$seconds" ;;
+  uniform) measure "$rate" "$seconds" --uniform ;;
+  kill) strike true ;;
+  damage) strike damage ;;
+  wipe) tc -n $near qdisc replace dev wire root tbf rate "$rate" burst 512k latency 20ms && strike fault wipe ;;
+  esac
+done
+echo "disk: $(du -sm "$(nodes dir | head -n 1)" | cut -f 1) MiB"
+grep -o 'restored the state from peers.*\|peers have given.*\|will be rebuilt' "$work/v3.log" || true
