@@ -75,6 +75,8 @@ If the home already has a devnet, that one starts again with its data.`,
 	flags := command.Flags()
 	flags.IntVar(&start.Validators, "validators", start.Validators, "validators in the set")
 	flags.IntVar(&start.Standby, "standby", start.Standby, "further validators, for whom the set has no room")
+	flags.BoolVar(&start.Signers, "signers", false, "give each validator a remote signer, in a process of its own")
+	flags.BoolVar(&start.StandbyHosts, "standby-hosts", false, "give each validator a remote signer and a second host, named as in v0-standby")
 	flags.IntVar(&start.Consumers, "consumers", start.Consumers, "consumer ledgers")
 	flags.IntVar(&start.Accounts, "accounts", start.Accounts, "accounts funded on every ledger for harbor-lab load")
 	flags.IntVar(&start.Delegations, "delegations", start.Delegations, "delegations from those accounts")

@@ -125,6 +125,8 @@ func nodeConfig(site supervisor.Site, genesis *chain.Genesis, flags nodeFlags) (
 	switch own, err := supervisor.LoadConfig(site.Home); {
 	case err == nil && (flags.api != "" || len(flags.seeds) > 0 || flags.keepBlocks > 0 || flags.index):
 		return config, fmt.Errorf("a validator's node takes its settings from %s; for a follower, use another --home", supervisor.ConfigPath(site.Home))
+	case err == nil && own.Signer != "":
+		return config, errors.New("this validator has a remote signer, which only a supervisor can use; see `harbor validator run --only`")
 	case err == nil:
 		return site.Validator(genesis, own)
 	case !errors.Is(err, supervisor.ErrNoValidator):

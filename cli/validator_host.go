@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,7 +13,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
-	"harbor/internal/host/signingkeys"
+	"harbor/internal/host/remotesigner"
 	"harbor/internal/host/supervisor"
 )
 
@@ -60,12 +61,12 @@ func (p *program) validatorHostCommands() []*cobra.Command {
 		Short:   "Print this validator's public record, for an operator whose key is elsewhere",
 		Example: "  harbor validator record > north.json",
 		Args:    cobra.MaximumNArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(command *cobra.Command, args []string) error {
 			h, err := p.host(optional(args))
 			if err != nil {
 				return err
 			}
-			record, err := h.printedRecord()
+			record, err := h.printedRecord(command.Context())
 			if err != nil {
 				return err
 			}
@@ -93,37 +94,43 @@ func publishedEndpoint(flag, text string) (supervisor.Endpoint, error) {
 
 // record returns what the provider is to know of the validator. Its key's proof names the home's
 // network, or none while the home has none, as a founder's must.
-func (h *host) record(stake uint64) (*provider.Founder, error) {
-	keys, err := signingkeys.Read(h.Home)
+func (h *host) record(ctx context.Context, stake uint64) (*provider.Founder, error) {
+	holder, err := h.keyHolder()
 	if err != nil {
 		return nil, err
 	}
-	record := provider.NewFounder(h.Name, h.Operator, keys[0], h.Address.String(), h.API.String(), stake)
+	claim := remotesigner.Claim{Validator: h.Name, Operator: h.Operator}
 	if h.HasNetwork() {
 		profile, err := h.Profile()
 		if err != nil {
 			return nil, err
 		}
-		record.SigningKey = provider.ProveKey(keys[0], profile.Network, h.Name, h.Operator)
+		claim.Network = profile.Network
 	}
-	return &record, nil
+	key, err := holder.Prove(ctx, claim)
+	if err != nil {
+		return nil, err
+	}
+	return &provider.Founder{Operator: h.Operator, Registration: provider.Registration{
+		Name: h.Name, SigningKey: *key, Address: h.Address.String(), API: h.API.String(), Stake: stake,
+	}}, nil
 }
 
-// A printedRecord also names the host's other signing key, so that its operator can tell a rotation from a failover.
+// A printedRecord also names the validator's other signing key, which it has only from a rotation.
 type printedRecord struct {
 	provider.Founder
 	PreviousKey chain.PublicKey `json:"previous_key,omitzero"`
 }
 
-func (h *host) printedRecord() (*printedRecord, error) {
-	record, err := h.record(defaultStake)
+func (h *host) printedRecord(ctx context.Context) (*printedRecord, error) {
+	record, err := h.record(ctx, defaultStake)
 	if err != nil {
 		return nil, err
 	}
 	printed := &printedRecord{Founder: *record}
-	keys, err := signingkeys.Read(h.Home)
+	keys, err := h.keys(ctx)
 	if len(keys) > 1 {
-		printed.PreviousKey = keys[1].Public()
+		printed.PreviousKey = keys[1]
 	}
 	return printed, err
 }

@@ -9,7 +9,7 @@ import (
 	"harbor/internal/host/signed"
 )
 
-func (p *program) abandonCommand() *cobra.Command {
+func (p *program) abandonCommand(group string, find recordFinder) *cobra.Command {
 	return &cobra.Command{
 		Use:   "abandon LEDGER HEIGHT [NAME]",
 		Short: "Stop waiting for a block that every node has lost",
@@ -19,14 +19,14 @@ command, they make another block there. They may run it at any time, and cannot 
 
 The lost block may have been final, so a client may hold a receipt that this undoes. First bring
 back every node that is down, and any backup that may hold the block.`,
-		Example: "  harbor validator abandon payments 81207",
+		Example: "  harbor " + group + " abandon payments 81207",
 		Args:    cobra.RangeArgs(2, 3),
 		RunE: func(command *cobra.Command, args []string) error {
 			height, err := strconv.ParseUint(args[1], 10, 64)
 			if err != nil || height == 0 {
 				return fmt.Errorf("%.40q is no block's height; `harbor validator status` names the block that is missing", args[1])
 			}
-			h, err := p.host(optional(args[2:]))
+			h, err := find(optional(args[2:]))
 			if err != nil {
 				return err
 			}
@@ -40,7 +40,7 @@ back every node that is down, and any backup that may hold the block.`,
 				return err
 			}
 			abandon := func(l signed.Ledger) error { return l.Abandon(height) }
-			if err := h.changeRecord(command.Context(), h.Signed(h.Home, ledgers[0]), abandon); err != nil {
+			if err := h.change(command.Context(), ledgers[0], abandon); err != nil {
 				return err
 			}
 			return p.Printf(map[string]any{"ledger": ledgers[0].Name, "height": height}, "This validator no longer waits for a lost block %d of %s.", height, ledgers[0].Name)

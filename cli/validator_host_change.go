@@ -62,11 +62,11 @@ func (c *validatorChange) locate(args []string) (err error) {
 }
 
 // subject returns the validator's record as it is to be.
-func (c *validatorChange) subject() (*provider.Founder, error) {
+func (c *validatorChange) subject(ctx context.Context) (*provider.Founder, error) {
 	if c.record != nil {
 		return c.record, nil
 	}
-	return c.host.record(defaultStake)
+	return c.host.record(ctx, defaultStake)
 }
 
 // findOperator makes the operator's key the sender, unless --from has named one.
@@ -94,7 +94,7 @@ It may be in the set from the next block, so start it first, and let it catch up
 	}
 	command.Flags().Var(number{&stake, 1}, "stake", "what the operator delegates to it")
 	return p.changing(command, func(ctx context.Context, c *validatorChange) error {
-		record, err := c.subject()
+		record, err := c.subject(ctx)
 		if err != nil {
 			return err
 		}
@@ -143,7 +143,7 @@ the operator's key. A lower rate applies at once, and a higher one is reached by
 				return err
 			}
 		}
-		record, err := c.subject()
+		record, err := c.subject(ctx)
 		if err != nil {
 			return err
 		}
@@ -179,7 +179,7 @@ the operator's key. A lower rate applies at once, and a higher one is reached by
 // setCommission works from the validator's files where there are any, and otherwise from the provider's record.
 func (c *validatorChange) setCommission(ctx context.Context, args []string, rate string) error {
 	if err := c.locate(args); err == nil {
-		record, err := c.subject()
+		record, err := c.subject(ctx)
 		if err == nil {
 			c.sender.validator, err = record.Name, c.findOperator(record.Operator)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/host/console"
+	"harbor/internal/host/remotesigner"
 	"harbor/internal/host/supervisor"
 )
 
@@ -37,8 +38,9 @@ func (p *program) validatorControlCommands() []*cobra.Command {
 		p.controlCommand("pause-relay", "Stop this validator's relay", "--ledger quill", supervisor.Control.PauseRelay),
 		p.controlCommand("resume-relay", "Start this validator's relay again", "", supervisor.Control.ResumeRelay),
 		block,
-		p.movedCommand(),
-		p.abandonCommand(),
+		p.movedCommand("validator", p.validatorsRecords),
+		p.abandonCommand("validator", p.validatorsRecords),
+		p.useSignerCommand(),
 		p.resumeNetworkCommand(),
 	}
 }
@@ -144,6 +146,7 @@ func (p *program) signingKeysOf(ctx context.Context, peers []string) ([]chain.Pu
 
 func describeSupervisor(w io.Writer, status *supervisor.Status) {
 	console.Row(w, "LEDGER", "PID", "HEIGHT", "PEERS", "MISSED", "CRASHES", "CONDITION")
+	var whole []remotesigner.Ledger
 	for _, node := range status.Nodes {
 		var height, peers any = "-", "-"
 		if node.Report != nil {
@@ -163,10 +166,21 @@ func describeSupervisor(w io.Writer, status *supervisor.Status) {
 		if node.Blocked > 0 {
 			condition += fmt.Sprintf(", %d peers blocked", node.Blocked)
 		}
-		if node.SafeToStop {
+		if node.SafeToStop && !node.Elsewhere {
 			condition += ", safe to stop"
 		}
-		console.Row(w, node.Ledger, pidText(node.PID), height, peers, missed, node.Crashes, condition)
+		pid := pidText(node.PID)
+		if node.Elsewhere {
+			pid = "-"
+		}
+		console.Row(w, node.Ledger, pid, height, peers, missed, node.Crashes, condition)
+		if !node.Retired {
+			whole = append(whole, remotesigner.Ledger{Name: node.Ledger, Hosts: node.Hosts})
+		}
+	}
+	if status.Host != "" {
+		fmt.Fprintln(w, "\nAll of the validator's hosts, as its signer sees them:")
+		describeHosts(w, whole, status.Host)
 	}
 	if status.Exclusion() != nil {
 		fmt.Fprintf(w, "\nThis validator is %s.\n", status.State)

@@ -19,15 +19,16 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
 	"harbor/internal/host/home"
+	"harbor/internal/host/remotesigner"
 	"harbor/internal/host/signingkeys"
 	"harbor/internal/host/supervisor"
 )
 
 // initFlags are those of `validator init`.
 type initFlags struct {
-	address, api, operator, out string
-	stake                       uint64
-	privateAPI, autoApprove     bool
+	address, api, operator, out, signer string
+	stake                               uint64
+	privateAPI, autoApprove             bool
 }
 
 func (p *program) validatorInitCommand() *cobra.Command {
@@ -38,7 +39,7 @@ func (p *program) validatorInitCommand() *cobra.Command {
 		Long: `Make a validator's signing key and validator.toml in the home, and its public record.
 The operator's key, which controls the validator and its stake, is made here under the validator's
 name, and is encrypted as by ` + "`harbor keys new`" + `. To keep that key off this host, make it elsewhere
-and pass its address to --operator.`,
+and pass its address to --operator. Every further host of the validator needs --operator and --signer.`,
 		Example: "  harbor validator init north --address north.example.org:26000",
 		Args:    console.Arguments("NAME"),
 		RunE:    func(c *cobra.Command, args []string) error { return p.initValidator(c.Context(), args[0], flags) },
@@ -50,6 +51,9 @@ and pass its address to --operator.`,
 	command.Flags().Var(number{&flags.stake, 1}, "stake", "the operator's own stake, for the record")
 	command.Flags().BoolVar(&flags.autoApprove, "auto-approve", false, "approve every launch whose application is installed")
 	command.Flags().StringVar(&flags.out, "out", "", "the `file` for the public record (default NAME.json in the home)")
+	command.Flags().StringVar(&flags.signer, "signer", "", "sign through the remote signer at this `ID@host:port`, and make no signing key or record")
+	command.MarkFlagsMutuallyExclusive("signer", "out")
+	command.MarkFlagsMutuallyExclusive("signer", "stake")
 	command.MarkFlagsMutuallyExclusive("api", "private-api")
 	console.Require(command, "address")
 	return command
@@ -84,12 +88,15 @@ func (p *program) initValidator(ctx context.Context, name string, flags initFlag
 			return err
 		}
 	}
+	if config.Signer != "" {
+		return p.useSigner(&host{p.Home, config})
+	}
 	if _, err := signingkeys.Read(p.Home); errors.Is(err, fs.ErrNotExist) {
 		if err := signingkeys.AddFirst(p.Home, chain.NewPrivateKey()); err != nil {
 			return err
 		}
 	}
-	record, err := (&host{p.Home, config}).record(flags.stake)
+	record, err := (&host{p.Home, config}).record(ctx, flags.stake)
 	if err != nil {
 		return err
 	}
@@ -120,6 +127,7 @@ func newValidatorConfig(name string, flags initFlags) (config *supervisor.Config
 		return nil, fmt.Errorf("the validator's %w", err)
 	}
 	config = &supervisor.Config{Name: name, AutoApprove: flags.autoApprove, Data: supervisor.DefaultData}
+	config.Signer = remotesigner.Address(flags.signer)
 	if config.Address, err = publishedEndpoint("--address", flags.address); err != nil {
 		return nil, err
 	}

@@ -11,27 +11,74 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/home"
 	"harbor/internal/host/signed"
 	"harbor/internal/host/supervisor"
 )
 
-func (p *program) movedCommand() *cobra.Command {
+// records are what a validator has signed, in its own home or in its remote signer's.
+type records struct {
+	home.Home
+	of func(*chain.Genesis) (signed.Ledger, error)
+	// alone runs a change while no signer has the record open.
+	alone func(context.Context, signed.Ledger, func(signed.Ledger) error) error
+}
+
+// A recordFinder takes the name of a devnet's validator, or none.
+type recordFinder func(name string) (*records, error)
+
+func (p *program) validatorsRecords(name string) (*records, error) {
+	h, err := p.host(name)
+	if err != nil {
+		return nil, err
+	}
+	if h.Signer != "" {
+		return nil, errors.New("this validator's records are with its remote signer; there, use `harbor signer moved` or `harbor signer abandon`")
+	}
+	return &records{h.Home, func(genesis *chain.Genesis) (signed.Ledger, error) { return h.Signed(h.Home, genesis), nil }, h.changeRecord}, nil
+}
+
+func (p *program) signersRecords(name string) (*records, error) {
+	s, err := p.signerHome(name)
+	if err == nil {
+		err = s.checkStopped("is running; stop it for this command")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &records{
+		Home: s.Home, of: func(genesis *chain.Genesis) (signed.Ledger, error) { return signed.Apart(s.Home, genesis) },
+		alone: func(_ context.Context, record signed.Ledger, change func(signed.Ledger) error) error {
+			return change(record)
+		},
+	}, nil
+}
+
+func (r *records) change(ctx context.Context, genesis *chain.Genesis, change func(signed.Ledger) error) error {
+	record, err := r.of(genesis)
+	if err != nil {
+		return err
+	}
+	return r.alone(ctx, record, change)
+}
+
+func (p *program) movedCommand(group string, find recordFinder) *cobra.Command {
 	var forget []string
 	command := &cobra.Command{
 		Use:   "moved [NAME]",
-		Short: "Say that this home was copied from a stopped validator, and is now the only one",
+		Short: "Say that this home was copied from a stopped " + group + ", and is now the only one",
 		Long: `A home that finds itself copied may be an old backup, so it signs only once the other validators
 have answered it. If too few of them can, this command ends the wait. Run it only if you stopped
-the validator before you copied its home, and the original has not run since and never will.
+the ` + group + ` before you copied its home, and the original has not run since and never will.
 After restoring a backup, wait instead: signing from an old record can fork a ledger.
 
 --forget is the last resort for a ledger that cannot go on otherwise, because its record is lost
 or its newest blocks are gone everywhere. The validator then signs there as if it never had.
-If only the block that is being voted on is gone, "harbor validator abandon" is safer.`,
-		Example: "  harbor validator moved",
+If only the block that is being voted on is gone, "harbor ` + group + ` abandon" is safer.`,
+		Example: "  harbor " + group + " moved",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			h, err := p.host(optional(args))
+			h, err := find(optional(args))
 			if err != nil {
 				return err
 			}
@@ -46,7 +93,7 @@ If only the block that is being voted on is gone, "harbor validator abandon" is 
 			}
 			names := []string{}
 			for _, genesis := range ledgers {
-				if err := h.changeRecord(command.Context(), h.Signed(h.Home, genesis), change); err != nil {
+				if err := h.change(command.Context(), genesis, change); err != nil {
 					return err
 				}
 				names = append(names, genesis.Name)
@@ -62,14 +109,17 @@ If only the block that is being voted on is gone, "harbor validator abandon" is 
 	return command
 }
 
-func (h *host) copiedLedgers() ([]*chain.Genesis, error) {
-	known, err := h.Ledgers()
-	return slices.DeleteFunc(known, func(genesis *chain.Genesis) bool { return !h.Signed(h.Home, genesis).IsCopy() }), err
+func (r *records) copiedLedgers() ([]*chain.Genesis, error) {
+	known, err := r.Ledgers()
+	return slices.DeleteFunc(known, func(genesis *chain.Genesis) bool {
+		record, err := r.of(genesis)
+		return err == nil && !record.IsCopy()
+	}), err
 }
 
 // namedLedgers takes a name for the newest ledger that has had it.
-func (h *host) namedLedgers(names []string) (chosen []*chain.Genesis, _ error) {
-	known, err := h.Ledgers()
+func (r *records) namedLedgers(names []string) (chosen []*chain.Genesis, _ error) {
+	known, err := r.Ledgers()
 	if err != nil {
 		return nil, err
 	}

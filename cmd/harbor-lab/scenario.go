@@ -46,7 +46,7 @@ func (l lab) scenarioCommand() *cobra.Command {
 	flags.IntVar(&options.Consumers, "consumers", 0, "how many consumers (default the scenario's own)")
 	flags.Float64Var(&options.Rate, "rate", 0, "honest transactions a second on each ledger (default 200, or 2000 in hostile)")
 	flags.DurationVar(&options.Duration, "duration", 0, "how long the trouble lasts (default the scenario's own)")
-	flags.IntVar(&options.Size, "size", 0, "how many stake changes, withdrawals or copies of evidence (default the scenario's own)")
+	flags.IntVar(&options.Size, "size", 0, "how many stake changes, withdrawals, copies of evidence or random faults (default the scenario's own)")
 	flags.StringSliceVar(&options.Only, "only", nil, "play only this `step` of a scenario that has steps; may be repeated")
 	flags.BoolVar(&options.IgnorePace, "ignore-pace", false, "report missed bounds on speed without failing, as on a busy machine")
 	flags.BoolVar(&options.Discard, "discard", false, "delete the devnet's data if the scenario passes")

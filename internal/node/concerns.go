@@ -12,6 +12,8 @@ type Concern struct {
 	// Missed estimates the blocks in a row that the node has missed, while it is down, behind or cut off.
 	Missed       uint64 `json:"missed,omitempty"`
 	NeedsUpgrade bool   `json:"needs_upgrade,omitempty"`
+	// Elsewhere means that the ledger is left to the validator's other hosts.
+	Elsewhere bool `json:"elsewhere,omitempty"`
 }
 
 // NoteConcerns gives the provider's node those of each ledger, by name, for the metrics.

@@ -39,6 +39,9 @@ func (n *Node) serveTargets(w http.ResponseWriter, r *http.Request) {
 	}
 	groups := []targetGroup{}
 	add := func(name string, id chain.LedgerID, slot uint8) {
+		if concerns := n.metrics.concerns.Load(); concerns != nil && (*concerns)[name].Elsewhere {
+			return
+		}
 		if address, ok := chain.SlotAddress(base, slot); ok {
 			groups = append(groups, targetGroup{[]string{address}, map[string]string{
 				"__meta_harbor_ledger": name, "__meta_harbor_ledger_id": strconv.Itoa(int(id)), "__meta_harbor_validator": n.config.Validator,

@@ -26,9 +26,9 @@ func (c *Console) Unlock(name string, file home.KeyFile) (key chain.PrivateKey, 
 	if known, opened := c.unlocked.Load(file.Public); opened {
 		return known.(chain.PrivateKey), nil
 	}
-	passphrase := os.Getenv(home.PassphraseVariable)
-	if file.Encrypted() && passphrase == "" && c.terminal() != nil {
-		passphrase, err = c.askSecret(fmt.Sprintf("Passphrase of %s: ", name))
+	var passphrase string
+	if file.Encrypted() {
+		passphrase, err = c.Passphrase(name)
 	}
 	if err == nil {
 		key, err = file.Open(passphrase)
@@ -40,16 +40,31 @@ func (c *Console) Unlock(name string, file home.KeyFile) (key chain.PrivateKey, 
 	return key, nil
 }
 
-// Seal returns the file for a new key, which is encrypted if it is given a passphrase. A script is not
-// asked for one: that is a run with --json, with its input or output redirected, or with the variable set but empty.
-func (c *Console) Seal(name string, key chain.PrivateKey) (_ home.KeyFile, err error) {
-	passphrase, set := os.LookupEnv(home.PassphraseVariable)
-	if !set && !c.JSON && asTerminal(c.In) != nil && asTerminal(c.Out) != nil {
-		if passphrase, err = c.ChoosePassphrase(fmt.Sprintf("Passphrase for %s (empty for none): ", name)); err != nil {
-			return home.KeyFile{}, err
-		}
+// Passphrase returns that of something encrypted, from the environment or else from the terminal, or nothing.
+func (c *Console) Passphrase(name string) (string, error) {
+	if passphrase := os.Getenv(home.PassphraseVariable); passphrase != "" || c.terminal() == nil {
+		return passphrase, nil
+	}
+	return c.askSecret(fmt.Sprintf("Passphrase of %s: ", name))
+}
+
+// Seal returns the file for a new key, which is encrypted if it is given a passphrase.
+func (c *Console) Seal(name string, key chain.PrivateKey) (home.KeyFile, error) {
+	passphrase, err := c.NewPassphrase(name)
+	if err != nil {
+		return home.KeyFile{}, err
 	}
 	return home.NewKeyFile(key, passphrase)
+}
+
+// NewPassphrase returns the one to encrypt something with, or nothing. A script is not asked for one: that is
+// a run with --json, with its input or output redirected, or with the variable set but empty.
+func (c *Console) NewPassphrase(name string) (string, error) {
+	passphrase, set := os.LookupEnv(home.PassphraseVariable)
+	if !set && !c.JSON && asTerminal(c.In) != nil && asTerminal(c.Out) != nil {
+		return c.ChoosePassphrase(fmt.Sprintf("Passphrase for %s (empty for none): ", name))
+	}
+	return passphrase, nil
 }
 
 // ErrNoTerminal means that nobody is there to ask.

@@ -25,11 +25,11 @@ const (
 	spareFiles      = 64
 )
 
-// processes counts each validator's supervisor and nodes.
-func (o *Options) processes() int { return o.Operators() * (o.Consumers + 2) }
+// processes counts each host's supervisor and nodes.
+func (o *Options) processes() int { return len(o.HostNames()) * (o.Consumers + 2) }
 
 func (o *Options) needs() resources {
-	operators, ledgers := uint64(o.Operators()), uint64(o.Consumers+1)
+	operators, ledgers := uint64(len(o.HostNames())), uint64(o.Consumers+1)
 	node := operators*peerBytes + min(uint64(o.Accounts)*accountBytes, pagedStateBytes)
 	return resources{
 		memoryBytes: uint64(o.processes())*processBytes + operators*(ledgers*node+uint64(o.Delegations)*delegationBytes),

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -93,8 +94,13 @@ func (k *keeper) run(ctx context.Context, options Options, ready chan<- struct{}
 	k.progress("Starting %d validators, each with a node for every ledger", plan.Operators())
 	start := &startup{keeper: k, plan: plan, began: time.Now(), failures: make(chan error, 1)}
 	command := child.Command{Program: k.program, Env: supervisor.Tuning(plan.processes()), TimerSlack: supervisor.TimerSlack(plan.processes())}
-	for _, name := range plan.Names() {
-		supervisors.Go(func() { k.supervise(ctx, name, command, start.failures) })
+	for _, name := range plan.HostNames() {
+		supervisors.Go(func() { k.supervise(ctx, name, "validator", command, start.failures) })
+	}
+	if plan.HasSigners() {
+		for _, name := range plan.Names() {
+			supervisors.Go(func() { k.supervise(ctx, signerName(name), "signer", command, start.failures) })
+		}
 	}
 	if err := start.startNodes(ctx); err != nil {
 		return err
@@ -119,7 +125,7 @@ func (k *keeper) plan(ctx context.Context, options Options, ports *Reservation) 
 		if err != nil {
 			return nil, err
 		}
-		return plan, ports.retake(ctx, plan.Hosts, ledgers, func(cause error) {
+		return plan, ports.retake(ctx, slices.Concat(plan.Hosts, plan.Spare), ledgers, func(cause error) {
 			k.progress("Waiting up to a minute for another program's connection to end (%v)", cause)
 		})
 	case !errors.Is(err, ErrNoDevnet):
@@ -130,9 +136,11 @@ func (k *keeper) plan(ctx context.Context, options Options, ports *Reservation) 
 	}
 	plan = &Plan{Options: options, Time: chain.TimeOf(time.Now()), Rules: chain.NewestRules}
 	rand.Read(plan.Seed[:])
-	if plan.Hosts, err = ports.Choose(k.home, plan.Operators()); err != nil {
+	blocks, err := ports.Choose(k.home, plan.Operators()+plan.spareBlocks())
+	if err != nil {
 		return nil, err
 	}
+	plan.Hosts, plan.Spare = blocks[:plan.Operators()], blocks[plan.Operators():]
 	k.progress("Making the genesis, with %d accounts and %d delegations", plan.Accounts, plan.Delegations)
 	all := make([]int, plan.Operators())
 	for i := range all {
@@ -143,9 +151,10 @@ func (k *keeper) plan(ctx context.Context, options Options, ports *Reservation) 
 	return plan, plan.write(k.home, all)
 }
 
-// supervise keeps one validator's supervisor running until ctx ends. At its first start it holds its
+// supervise keeps one validator or signer running until ctx ends. At its first start a validator holds its
 // nodes, for startNodes to release.
-func (k *keeper) supervise(ctx context.Context, name string, command child.Command, failures chan<- error) {
+func (k *keeper) supervise(ctx context.Context, name, group string, command child.Command, failures chan<- error) {
+	command.Args = []string{group, "run", "--supervised", "--home", string(ValidatorHome(k.home, name))}
 	for first := true; ctx.Err() == nil; first = false {
 		err := k.runSupervisor(ctx, name, command, first)
 		if ctx.Err() != nil {
@@ -165,7 +174,7 @@ func (k *keeper) runSupervisor(ctx context.Context, name string, command child.C
 	if err != nil {
 		return err
 	}
-	command.Args, command.Output = []string{"validator", "run", "--supervised", "--home", string(h)}, log
+	command.Output = log
 	process, err := child.Start(command, func(struct{}) {})
 	_ = log.Close() // The supervisor has its own copy.
 	if err != nil {

@@ -13,9 +13,9 @@ import (
 	"harbor/internal/host/supervisor"
 )
 
-// Local returns the validators whose homes are on this machine: all, unless the plan is spread.
+// Local returns the validators and standby hosts whose homes are on this machine: all, unless the plan is spread.
 func (p *Plan) Local(h home.Home) []string {
-	return slices.DeleteFunc(p.Names(), func(name string) bool {
+	return slices.DeleteFunc(p.HostNames(), func(name string) bool {
 		_, err := os.Stat(supervisor.ConfigPath(ValidatorHome(h, name)))
 		return err != nil
 	})
@@ -44,6 +44,7 @@ func Controls(h home.Home, names []string) (controls []supervisor.Control, _ err
 }
 
 // Nodes lists the nodes on this machine, by validator and then ledger. One that is down has PID 0.
+// A standby host counts as a validator of its own name.
 func Nodes(ctx context.Context, h home.Home) ([]supervisor.Node, error) {
 	plan, err := Load(h)
 	if err != nil {
@@ -58,6 +59,9 @@ func Nodes(ctx context.Context, h home.Home) ([]supervisor.Node, error) {
 			lists[i], err = Control(h, name).Nodes(ctx)
 			if errors.Is(err, supervisor.ErrNotRunning) {
 				lists[i], err = stoppedNodes(ValidatorHome(h, name))
+			}
+			for j := range lists[i] {
+				lists[i][j].Validator = name
 			}
 			return err
 		})

@@ -20,6 +20,9 @@ type Options struct {
 	// Standby validators have less stake than any other, and the set has no room for them.
 	Standby   int `json:"standby"`
 	Consumers int `json:"consumers"`
+	// Signers gives each validator a remote signer. StandbyHosts does too, and a second host.
+	Signers      bool `json:"signers,omitempty"`
+	StandbyHosts bool `json:"standby_hosts,omitempty"`
 	// Accounts are funded for a load generator, as AccountsOn says. Delegations come from them.
 	Accounts    int `json:"accounts"`
 	Delegations int `json:"delegations"`

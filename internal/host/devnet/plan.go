@@ -27,6 +27,8 @@ type Plan struct {
 	Time chain.Time `json:"time"`
 	// Hosts has one entry for each validator.
 	Hosts []Host `json:"hosts"`
+	// Spare has the ports of standby hosts and remote signers.
+	Spare []Host `json:"spare,omitempty"`
 	// Spread means that each validator runs on its own host, and not under `devnet up`.
 	Spread bool `json:"spread"`
 	// Rules is the version of Harbor's rules at the genesis. A plan without it is from before the second.
@@ -84,7 +86,7 @@ func Load(h home.Home) (*Plan, error) {
 		return nil, fmt.Errorf("the home %s %w", h, ErrNoDevnet)
 	case err != nil:
 		return nil, err
-	case plan.Check() != nil || len(plan.Hosts) != plan.Operators():
+	case plan.Check() != nil || len(plan.Hosts) != plan.Operators() || len(plan.Spare) != plan.spareBlocks():
 		return nil, fmt.Errorf("%s is damaged; start a new devnet in another home", planPath(h))
 	}
 	return plan, nil

@@ -55,7 +55,7 @@ func (s *startup) startNodes(ctx context.Context) error {
 			group, ctx := errgroup.WithContext(ctx)
 			// Asking a few validators at a time takes little from a machine that is busy starting.
 			group.SetLimit(askAtOnce)
-			for _, name := range s.plan.Names() {
+			for _, name := range s.plan.HostNames() {
 				group.Go(func() error { return s.await(ctx, name, func() (string, error) { return step(ctx, name, w) }) })
 			}
 			if err := group.Wait(); err != nil {

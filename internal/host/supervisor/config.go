@@ -1,16 +1,12 @@
 package supervisor
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net"
-	"os"
 	"path/filepath"
 	"strings"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"harbor/chain"
 	"harbor/internal/host/home"
@@ -31,6 +27,8 @@ type Config struct {
 	Data        string     `toml:"data" comment:"The folder for blocks and state, absolute or relative to the home."`
 	KeepBlocks  uint64     `toml:"keep_blocks" comment:"How many of each ledger's newest blocks to keep, or 0 for all."`
 
+	Placement
+
 	Programs map[string]string `toml:"programs" comment:"The installed program that runs a builder's application, as in: guestbook = '/usr/local/bin/guestbook'"`
 }
 
@@ -45,46 +43,17 @@ func ConfigPath(h home.Home) string { return h.Path("validator.toml") }
 
 // LoadConfig reads and checks a home's configuration.
 func LoadConfig(h home.Home) (*Config, error) {
-	text, err := os.ReadFile(ConfigPath(h))
-	if errors.Is(err, fs.ErrNotExist) {
+	config := &Config{Data: DefaultData}
+	if err := home.ReadTOML(ConfigPath(h), config); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("the home %s %w", h, ErrNoValidator)
 	} else if err != nil {
 		return nil, err
 	}
-	config, err := parseConfig(text)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w; correct the file", ConfigPath(h), err)
-	}
 	return config, nil
 }
 
-func parseConfig(text []byte) (*Config, error) {
-	config := &Config{Data: DefaultData}
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(config)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		return nil, fmt.Errorf("there is no setting %q", strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
-		return nil, fmt.Errorf("line %d: %w", line, err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return config, config.Check()
-}
-
 // Save checks the configuration and writes it to a home.
-func (c *Config) Save(h home.Home) error {
-	if err := c.Check(); err != nil {
-		return err
-	}
-	text, err := toml.Marshal(c)
-	if err != nil {
-		return err
-	}
-	return home.WriteFile(ConfigPath(h), text)
-}
+func (c *Config) Save(h home.Home) error { return home.WriteTOML(ConfigPath(h), c) }
 
 // Check refuses a validator's configuration under which its nodes could not run.
 func (c *Config) Check() error {
@@ -111,7 +80,7 @@ func (c *Config) Check() error {
 			return fmt.Errorf("the program for %q must be an absolute path", application)
 		}
 	}
-	return nil
+	return c.check()
 }
 
 func (c *Config) peerListen() Endpoint { return listenOn(c.PeerListen, c.Address) }

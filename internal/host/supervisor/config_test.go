@@ -148,3 +148,8 @@ func FuzzParseConfig(f *testing.F) {
 		}
 	})
 }
+
+func parseConfig(text []byte) (*Config, error) {
+	config := &Config{Data: DefaultData}
+	return config, home.ParseTOML(text, config)
+}

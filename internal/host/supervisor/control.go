@@ -13,6 +13,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor/restartplan"
+	"harbor/internal/signer/shift"
 )
 
 // ErrNotRunning means that no supervisor runs in a home.
@@ -38,6 +39,8 @@ type Node struct {
 	Retired     bool `json:"retired"`
 	Held        bool `json:"held"`
 	RelayPaused bool `json:"relay_paused"`
+	// Elsewhere means that this host leaves the ledger to the validator's others, and runs no node of it.
+	Elsewhere bool `json:"elsewhere,omitempty"`
 	// Spared means that the last restart left the node on another program than the one that is installed.
 	Spared bool `json:"spared,omitempty"`
 	// Blocked counts the peers that the node was told to refuse.
@@ -50,6 +53,8 @@ type Node struct {
 
 	// Only Status fills in the rest. Report is nil if the node is down, paused or still starting.
 	Report *Report `json:"report,omitempty"`
+	// Hosts are all those that the remote signer has for the ledger.
+	Hosts []shift.Host `json:"hosts,omitempty"`
 	// Attendance is there with or without a Report, unless the ledger is retired.
 	Attendance Attendance `json:"attendance,omitzero"`
 	// Lacks is an upgrade that has passed, and at which the node's program stops.
@@ -95,6 +100,9 @@ type Status struct {
 	Restart  *restartplan.Plan `json:"restart,omitempty"`
 	Nodes    []Node            `json:"nodes"`
 	Launches []Launch          `json:"launches"`
+	// Host is the remote signer's name for this one, and SignerFailure why that signer did not answer.
+	Host          string `json:"host,omitempty"`
+	SignerFailure string `json:"signer_failure,omitempty"`
 	// Unread is why the supervisor has long been unable to read the provider, whose node is at work.
 	Unread string `json:"unread,omitempty"`
 	// Ready means that there is a node for every live ledger on the provider, and that each is at work.

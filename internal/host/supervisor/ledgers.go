@@ -53,7 +53,7 @@ func (s *supervisor) add(held bool, geneses ...*chain.Genesis) {
 			continue
 		}
 		l := &ledger{runner: runner{genesis: genesis, log: s.Log.With("ledger", genesis.Name)}}
-		l.keys = l.keyHolder()
+		l.keys, l.isLeftOut = l.keyHolder(), func() bool { return s.setupOf(l).config.leavesOut(genesis) }
 		l.retired.Store(recallRetirement(s.Home, genesis))
 		l.spawn = func(blocked []chain.PublicKey) (*process, error) { return s.spawn(l, blocked) }
 
@@ -102,7 +102,6 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 	if err != nil {
 		return nil, err
 	}
-	s.keys.Note(l.keys)
 	s.profile.Check()
 	args := slices.Concat(nodeCommand, []string{"--ledger", genesis.Name, "--home", string(s.Home)})
 	if s.JSON {
@@ -128,14 +127,19 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 	if record := l.retired.Load(); record != nil {
 		record.tell(&first)
 	}
-	opened, err := s.site().openSigner(genesis, config, func() bool { return l.retired.Load() != nil })
+	service, err := l.signerService(s.site(), config, s.keys)
 	if err != nil {
 		return nil, err
 	}
-	command.Serve = func(conn net.Conn) { l.serveSigner(conn, opened) }
+	p.otherHost = service.otherHost
+	command.Serve = func(conn net.Conn) {
+		if err := errors.Join(service.serve(conn), service.close()); err != nil {
+			l.log.Error("the signer has stopped, and starts again with its node", "cause", err)
+		}
+	}
 	// The file may have been replaced between its check and its start.
 	if err = p.start(command, first, func() error { return s.askRules(program, config, genesis) }); p.Process == nil {
-		err = errors.Join(err, opened.Close())
+		err = errors.Join(err, service.close())
 	}
 	return p, err
 }

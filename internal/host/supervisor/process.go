@@ -72,6 +72,8 @@ type process struct {
 	api      harborv1.LedgerServiceClient
 	started  time.Time
 	onNotice func(notice)
+	// otherHost is its signerService's.
+	otherHost func() string
 	// unsent wakes the sender. Only it ever blocks on a node that is paused.
 	unsent sleep.Bell
 	// used holds the bits of the node's newest Uses.

@@ -8,12 +8,18 @@ import (
 	"harbor/internal/crosschain/relay"
 )
 
-// reconnect starts the built-in relay, and starts it afresh if a node's API has moved.
+// reconnect starts the built-in relay, and starts it afresh if a node's API or a ledger has moved.
 func (s *supervisor) reconnect() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	hasMoved := func(l *ledger) bool { return l.remoteAt != s.nodeOf(l).API }
-	if s.closed || s.relay != nil && !slices.ContainsFunc(s.ledgers, hasMoved) {
+	hasMoved := func(l *ledger) bool { return !l.isElsewhere() && l.remoteAt != s.nodeOf(l).API }
+	// The host that leads on the provider cannot fetch the reports of consumers that run here, so this one sends them.
+	mode := relay.Lazy
+	if !s.config.Load().signsOn(s.ledgers[0].genesis) {
+		mode = relay.Eager
+	}
+	if s.closed || s.relay != nil && s.relayMode == mode && !slices.ContainsFunc(s.ledgers, hasMoved) {
+		s.updateRelay()
 		return
 	}
 	if s.relay != nil {
@@ -22,7 +28,7 @@ func (s *supervisor) reconnect() {
 	for _, l := range s.ledgers {
 		l.remote = nil
 	}
-	s.relay = relay.Start(s.remote(s.ledgers[0]), relay.Lazy, s.Log)
+	s.relay, s.relayMode = relay.Start(s.remote(s.ledgers[0]), mode, s.Log), mode
 	s.updateRelay()
 }
 
@@ -47,6 +53,9 @@ func (s *supervisor) updateRelay() {
 	consumers := map[chain.LedgerID]relay.Node{}
 	var paused []chain.LedgerID
 	for _, l := range s.ledgers[1:] {
+		if l.isElsewhere() {
+			continue
+		}
 		if l.relayPaused.Load() {
 			paused = append(paused, l.genesis.Ledger)
 		}

@@ -12,6 +12,7 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/internal/host/remotesigner"
 	"harbor/internal/node"
 )
 
@@ -37,6 +38,8 @@ type Report struct {
 	Peers   int  `json:"peers"`
 	InSet   bool `json:"in_set"`
 	Signing bool `json:"signing"`
+	// OtherHost is the validator's host that signs on this ledger, while this node stands by.
+	OtherHost string `json:"other_host,omitempty"`
 	// WrongKey means that the node lacks the signing key that the ledger has under the validator's name.
 	WrongKey bool `json:"wrong_key"`
 	// Missed counts the blocks in a row that the validator did not attend. WindowMissed and
@@ -49,9 +52,9 @@ type Report struct {
 	Problem        string         `json:"problem,omitempty"`
 }
 
-// Working reports whether a node has caught up and, if it is in the set, votes.
+// Working reports whether a node has caught up and, if it is in the set, votes or stands by.
 func (r *Report) Working() bool {
-	return r != nil && r.CaughtUp && !r.WrongKey && (!r.InSet || r.Signing)
+	return r != nil && r.CaughtUp && !r.WrongKey && (!r.InSet || r.Signing || r.OtherHost != "")
 }
 
 // settled reports whether a node does all that its ledger allows.
@@ -66,7 +69,7 @@ func (r *Report) lost() bool {
 
 // needsOperator reports whether a node has a problem that only its own operator can end.
 func (r *Report) needsOperator() bool {
-	return r.Problem != "" && !strings.HasPrefix(r.Problem, node.IncompatiblePeers)
+	return r.Problem != "" && !strings.HasPrefix(r.Problem, node.IncompatiblePeers) && !strings.HasPrefix(r.Problem, node.NoSigner)
 }
 
 // warnAfterBlocks is long enough that a restart says nothing, and a sliver of a real window.
@@ -143,7 +146,7 @@ func (p *process) ask(ctx context.Context) *Report {
 		Peers: int(node.GetPeers()), InSet: node.GetValidator() != "", Signing: node.GetSigning(), Missed: node.GetMissed(),
 		DowntimeWindow: settings.GetDowntimeWindow(), BlockInterval: chain.Duration(settings.GetBlockIntervalMs()), Problem: node.GetProblem(),
 		WindowMissed: node.GetWindowMissed(), WindowAttended: node.GetWindowAttended(), WrongKey: node.GetWrongKey(),
-		NetworkHeight: node.GetNetworkHeight(), Rules: status.Rules, Version: status.GetTerms().GetVersion(),
+		NetworkHeight: node.GetNetworkHeight(), Rules: status.Rules, Version: status.GetTerms().GetVersion(), OtherHost: p.otherHost(),
 	}
 }
 
@@ -152,6 +155,12 @@ const recordInDoubt = "; its record of what it has signed is lost or a copy, so 
 // Condition says in a few words how a node from Status is doing.
 func (n *Node) Condition() string {
 	switch r := n.Report; {
+	case n.Elsewhere && n.Retired:
+		return "retired, and left to other hosts"
+	case n.Elsewhere && n.OnShift() == nil:
+		return "left to other hosts, of which none is seen to run it"
+	case n.Elsewhere:
+		return "on " + n.OnShift().Name + ": " + remotesigner.Condition(n.OnShift())
 	case n.Held && n.OwesClosing:
 		return "held, but needed to close the ledger"
 	case n.Held:
@@ -186,6 +195,8 @@ func (n *Node) Condition() string {
 		return "halted"
 	case r.Stalled:
 		return "stalled"
+	case r.OtherHost != "":
+		return "standing by for " + r.OtherHost
 	case !r.InSet:
 		return "following"
 	case !r.Signing && n.LostData:
@@ -225,6 +236,8 @@ func (s *Status) problems() (lasting, passing error) {
 		case n.Retired:
 		case n.Lacks != nil:
 			return errors.New(n.Lacks.warning(n.Ledger)), nil
+		case s.Host != "" && len(n.Hosts) == 0 && (n.Elsewhere || r != nil && r.OtherHost != ""):
+			passing = cmp.Or(passing, fmt.Errorf("NO HOST SIGNS ON %s: start the one that should, or change `only` or `except` in validator.toml", n.Ledger))
 		case n.Failing:
 			passing = cmp.Or(passing, fmt.Errorf("the node of %s does not start: %s", n.Ledger, n.LastCrash))
 		case r == nil, r.Problem == "", r.Ended, r.WrongKey && rotated && !n.KeyOverdue:
@@ -233,6 +246,9 @@ func (s *Status) problems() (lasting, passing error) {
 		default:
 			passing = cmp.Or(passing, fmt.Errorf("the node of %s: %s", n.Ledger, r.Problem))
 		}
+	}
+	if s.SignerFailure != "" {
+		passing = errors.New(node.NoSigner + ": " + s.SignerFailure)
 	}
 	if s.Unread != "" {
 		passing = cmp.Or(passing, errors.New(providerUnread+": "+s.Unread))

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harbor/chain"
-	"harbor/internal/host/signingkeys"
 	"harbor/internal/node"
 	"harbor/internal/sleep"
 )
@@ -32,7 +31,7 @@ func (s *supervisor) readInstallation(ctx context.Context) (*Config, *installati
 	if err := s.keys.Keep(ctx); err != nil {
 		return nil, nil, err
 	}
-	if _, err := signingkeys.Read(s.Home); err != nil {
+	if err := config.checkKeys(s.Home); err != nil {
 		return nil, nil, err
 	}
 	if _, err := s.profile.Keep(); err != nil {
@@ -197,14 +196,14 @@ func (s *supervisor) settle(ctx context.Context, ids ...chain.LedgerID) error {
 	return nil
 }
 
-// await asks a node for its report until that will do, unless the node is held or its ledger retired. A node that is
+// await asks a node for its report until that will do, unless the node is held, elsewhere or retired. A node that is
 // catching up gets all the time that it needs, and one that knows what is wrong with it only enough for that to pass.
 func (s *supervisor) await(ctx context.Context, id chain.LedgerID, judge func(*Report) (done bool, _ error)) error {
 	var height uint64
 	for progressed := time.Now(); sleep.For(ctx, rollPoll); {
 		name, state := fmt.Sprint("ledger ", id), runnerState{lastCrash: "it has not been started"}
 		if l := s.ledger(id); l != nil {
-			if name, state = l.genesis.Name, l.state(); state.held || l.retired.Load() != nil {
+			if name, state = l.genesis.Name, l.state(); state.held || l.isElsewhere() || l.retired.Load() != nil {
 				return nil
 			}
 		}

@@ -26,6 +26,8 @@ type runner struct {
 	genesis *chain.Genesis
 	log     *slog.Logger
 	spawn   func(blocked []chain.PublicKey) (*process, error)
+	// isLeftOut, if set, reports whether the ledger is left to the validator's other hosts.
+	isLeftOut func() bool
 	// retired is the provider's record of the ledger, once that says so.
 	retired atomic.Pointer[retirement]
 
@@ -56,6 +58,8 @@ type runnerState struct {
 
 // failing reports whether a node is down, and starting it again has long been of no use.
 func (state runnerState) failing() bool { return state.looping && state.process == nil && !state.held }
+
+func (r *runner) isElsewhere() bool { return r.isLeftOut != nil && r.isLeftOut() }
 
 func (r *runner) state() runnerState {
 	r.mu.Lock()
@@ -142,7 +146,7 @@ func (r *runner) end(how func(*process)) {
 
 func (r *runner) start() error {
 	state := r.state()
-	if r.closed || state.held || state.process != nil && !state.process.ended() {
+	if r.closed || state.held || r.isElsewhere() || state.process != nil && !state.process.ended() {
 		return nil
 	}
 	p, err := r.spawn(state.blocked)

@@ -14,6 +14,7 @@ import (
 	"harbor/internal/host/child"
 	"harbor/internal/node"
 	"harbor/internal/node/server"
+	"harbor/internal/signer/shift"
 )
 
 // ServeSupervised is a node's process under a supervisor. It ends when the supervisor hangs up.
@@ -43,7 +44,9 @@ func (s Site) serve(parent *child.Link) error {
 		return err
 	}
 	if first.Signs {
-		config.OpenSigner = connectToSigner
+		if err := connectToSigner(&config, first.Config.Signer != ""); err != nil {
+			return err
+		}
 	}
 	cores := newCoreShare()
 	config.Blocked, config.Cores, config.Retired = first.Blocked, cores.grant, first.retirement()
@@ -51,39 +54,84 @@ func (s Site) serve(parent *child.Link) error {
 	if err != nil {
 		return err
 	}
-	if first.Ledger == chain.ProviderID {
-		go announceChanges(running, first.Config.Name, parent)
-	}
-	go cores.report(parent, running.Done())
-	hungUp := make(chan struct{})
-	go func() {
-		defer close(hungUp)
-		var taken uint64
-		for next := first; parent.Send(notice{Obeyed: next.Serial}) == nil; {
-			running.Retire(next.retirement())
-			if next = (order{}); parent.Receive(&next) != nil {
-				return
-			}
-			running.Block(next.Blocked)
-			running.Locate(next.Addresses)
-			running.NoteUnread(next.Unread)
-			running.NoteConcerns(next.Concerns)
-			cores.hear(next.Machine)
-			for _, q := range next.Questions {
-				if q.ID > taken {
-					taken = q.ID
-					// If the supervisor has gone, this loop hears of it.
-					go func() { _ = parent.Send(notice{Answer: answerOf(running, q)}) }()
-				}
-			}
+	ended := make(chan struct{})
+	defer close(ended)
+	go cores.report(parent, ended)
+	o := &obedience{parent: parent, cores: cores, standing: first, orders: make(chan order)}
+	go o.receiveAll(ended)
+	for {
+		if first.Ledger == chain.ProviderID {
+			go announceChanges(running, first.Config.Name, parent)
 		}
-	}()
-	select {
-	case <-hungUp:
-		return running.Close()
-	case <-running.Done():
-		return cmp.Or(running.Err(), running.Close(), errors.New("the node stopped by itself"))
+		if isHungUp := o.follow(running); isHungUp {
+			return running.Close()
+		}
+		if !errors.Is(running.Err(), shift.ErrOver) {
+			return cmp.Or(running.Err(), running.Close(), errors.New("the node stopped by itself"))
+		}
+		if running, err = running.Succeed(); err != nil {
+			return err
+		}
+		running.NameBuild(s.Build.Version, s.Build.Commit)
 	}
+}
+
+// An obedience holds each node of a process to the supervisor's newest order.
+type obedience struct {
+	parent   *child.Link
+	cores    *coreShare
+	orders   chan order
+	standing order
+	// answered is the last question that has been taken up.
+	answered uint64
+}
+
+func (o *obedience) receiveAll(ended <-chan struct{}) {
+	defer close(o.orders)
+	for {
+		var next order
+		if o.parent.Receive(&next) != nil {
+			return
+		}
+		select {
+		case o.orders <- next:
+		case <-ended:
+			return
+		}
+	}
+}
+
+// follow returns when the node stops, or the supervisor hangs up.
+func (o *obedience) follow(running *node.Node) (isHungUp bool) {
+	for o.apply(running) == nil {
+		select {
+		case next, isOpen := <-o.orders:
+			if o.standing = next; !isOpen {
+				return true
+			}
+		case <-running.Done():
+			return false
+		}
+	}
+	return true
+}
+
+func (o *obedience) apply(running *node.Node) error {
+	next := &o.standing
+	running.Block(next.Blocked)
+	running.Retire(next.retirement())
+	running.Locate(next.Addresses)
+	running.NoteUnread(next.Unread)
+	running.NoteConcerns(next.Concerns)
+	o.cores.hear(next.Machine)
+	for _, q := range next.Questions {
+		if q.ID > o.answered {
+			o.answered = q.ID
+			// If the supervisor has gone, receiveAll hears of it.
+			go func() { _ = o.parent.Send(notice{Answer: answerOf(running, q)}) }()
+		}
+	}
+	return o.parent.Send(notice{Obeyed: next.Serial})
 }
 
 // announceChanges wakes the supervisor when a provider block changes something that it acts on.

@@ -2,7 +2,6 @@ package supervisor
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 
@@ -49,20 +48,42 @@ func (s Site) consentedCheckpoint() *light.Checkpoint {
 	return checkpoint
 }
 
-// serveSigner answers one run of a ledger's node, and then frees the record for the next.
-func (l *ledger) serveSigner(conn net.Conn, opened *signed.Signer) {
-	if err := errors.Join(signerconn.Serve(conn, opened), opened.Close()); err != nil {
-		l.log.Error("the signer has stopped, and starts again with its node", "cause", err)
-	}
+// A signerService answers one run of a ledger's node.
+type signerService struct {
+	serve func(net.Conn) error
+	// close frees the record, or the shift, for the next run.
+	close func() error
+	// otherHost names the host that is on shift in this one's place, if any.
+	otherHost func() string
 }
 
-// connectToSigner is the node's end of serveSigner.
-func connectToSigner(func() bool) (node.Signer, error) {
+func (l *ledger) signerService(site Site, config *Config, guard *signingkeys.Guard) (*signerService, error) {
+	if config.Signer != "" {
+		guard.Release(l.keys)
+		return l.remoteService(site.Home, &config.Placement)
+	}
+	guard.Note(l.keys)
+	opened, err := site.openSigner(l.genesis, config, func() bool { return l.retired.Load() != nil })
+	if err != nil {
+		return nil, err
+	}
+	return &signerService{
+		serve: func(conn net.Conn) error { return signerconn.Serve(conn, opened) }, close: opened.Close, otherHost: func() string { return "" },
+	}, nil
+}
+
+// connectToSigner is the node's end of a signerService.
+func connectToSigner(config *node.Config, isRemote bool) error {
 	conn, err := child.Service()
 	if err != nil {
-		return nil, fmt.Errorf("the signer cannot be reached: %w", err)
+		return fmt.Errorf("the signer cannot be reached: %w", err)
 	}
-	return signerconn.NewClient(conn), nil
+	if client := signerconn.NewClient(conn); isRemote {
+		config.OpenSigner, config.Shared = nil, client
+	} else {
+		config.OpenSigner = func(func() bool) (node.Signer, error) { return client, nil }
+	}
+	return nil
 }
 
 // Signed says where to find what the validator has signed on a ledger.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/host/remotesigner"
 	"harbor/internal/host/signed"
 )
 
@@ -45,6 +46,15 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	}
 	s.mu.Unlock()
 
+	var whole *remotesigner.Status
+	if ask {
+		var err error
+		if whole, err = config.askSigner(ctx, s.Home); err != nil {
+			status.SignerFailure = err.Error()
+		} else if whole != nil {
+			status.Host = whole.You
+		}
+	}
 	record := s.record.Load()
 	record.describe(status)
 	for i, launch := range status.Launches {
@@ -59,18 +69,20 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	_ = each(ledgers, func(i int, l *ledger) error {
 		state, node := l.state(), s.nodeOf(l)
 		node.RelayPaused, node.Retired = l.relayPaused.Load(), l.retired.Load() != nil
-		node.Spared = s.keepsOldProgram(l)
+		node.Spared, node.Elsewhere, node.Hosts = s.keepsOldProgram(l), l.isElsewhere(), whole.Ledger(node.LedgerID).Hosts
 		if ask {
 			node.Report = state.process.ask(ctx)
 			node.KeyOverdue = l.genesis.Ledger != chain.ProviderID && s.isKeyOverdue(ctx, state.process, node.Report)
-			node.OwesClosing = node.Report.owesClosing(state, node.Retired, l.isSettled())
+			node.OwesClosing = !node.Elsewhere && node.Report.owesClosing(state, node.Retired, l.isSettled())
 			node.AwaitsLaunch = leftBy > 0 && l.genesis.Ledger == chain.ProviderID && lacksNode
-			node.LostData = signed.Inspect(s.Home, node.LedgerID).Lost
+			node.LostData = whole.Ledger(node.LedgerID).Lost || config.Signer == "" && signed.Inspect(s.Home, node.LedgerID).Lost
 			isNeeded := node.OwesClosing || node.AwaitsLaunch
-			node.SafeToStop = leftBy > 0 && !isNeeded && (node.Retired || state.process.handedOver(ctx, node.Report, leftBy))
+			node.SafeToStop = leftBy > 0 && !isNeeded && (node.Retired || node.Elsewhere || state.process.handedOver(ctx, node.Report, leftBy))
 		}
 		if ask && !node.Retired {
-			node.Attendance, node.Lacks = s.drifts.judge(node.LedgerID, l.genesis, node.Report, record), s.upgradeLacked(l, node.Report, record)
+			if node.Attendance = s.drifts.judge(node.LedgerID, l.genesis, node.attending(l.genesis), record); !node.Elsewhere {
+				node.Lacks = s.upgradeLacked(l, node.Report, record)
+			}
 		}
 		state.describe(&node)
 		status.Nodes[i] = node
@@ -79,7 +91,7 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	status.Ready = live != nil && status.Unread == ""
 	for _, id := range live {
 		status.Ready = status.Ready && slices.ContainsFunc(status.Nodes, func(node Node) bool {
-			return node.LedgerID == id && (node.Report.Working() || node.Report != nil && node.Report.Ended)
+			return node.LedgerID == id && (node.Report.Working() || node.Report != nil && node.Report.Ended || node.Elsewhere && node.isCovered())
 		})
 	}
 	return status

@@ -50,6 +50,11 @@ func TestANodeThatRunsAgainAfterCrashesStillOwesItsClosing(t *testing.T) {
 func leaverOf(t *testing.T, ledgers ...*ledger) *supervisor {
 	s := newSupervisor(Options{Home: home.Home(t.TempDir())}, nil)
 	s.ledgers, s.leftBy = ledgers, 1
+	for _, l := range ledgers {
+		if l.process != nil {
+			l.process.otherHost = func() string { return "" }
+		}
+	}
 	s.config.Store(&Config{Data: DefaultData})
 	s.program.Store(new(installation))
 	return s

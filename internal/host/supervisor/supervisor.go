@@ -84,9 +84,10 @@ type supervisor struct {
 
 	mu sync.Mutex
 	// ledgers is in order of id, with at most one for each slot.
-	ledgers []*ledger
-	closed  bool
-	relay   *relay.Relay
+	ledgers   []*ledger
+	closed    bool
+	relay     *relay.Relay
+	relayMode relay.Mode
 	// pausedAll and blockedAll are what a ledger that launches now starts with.
 	pausedAll  bool
 	blockedAll []chain.PublicKey
@@ -136,7 +137,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if _, err := signingkeys.Read(options.Home); err != nil {
+	if err := config.checkKeys(options.Home); err != nil {
 		return err
 	}
 	lock, err := home.Lock(lockPath(options.Home))

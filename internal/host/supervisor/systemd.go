@@ -30,7 +30,7 @@ func (s *supervisor) reportReady(ctx context.Context) {
 // statusLine is what `systemctl status` shows.
 func statusLine(status *Status) string {
 	for _, node := range status.Nodes {
-		if !node.Retired && !node.Report.settled() {
+		if !node.Retired && !node.Elsewhere && !node.Report.settled() {
 			return "STATUS=" + node.Ledger + ": " + strings.ReplaceAll(node.Condition(), "\n", " ")
 		}
 	}

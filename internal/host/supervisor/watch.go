@@ -45,7 +45,7 @@ func concernsIn(status *Status) map[string]node.Concern {
 		}
 	}
 	for _, n := range status.Nodes {
-		concern := node.Concern{NeedsUpgrade: n.Lacks != nil}
+		concern := node.Concern{NeedsUpgrade: n.Lacks != nil, Elsewhere: n.Elsewhere}
 		if n.Attendance.Estimated {
 			concern.Missed = n.Attendance.missedInARow
 		}
@@ -99,7 +99,7 @@ func (w *warnings) tell(status *Status) {
 		w.tellDowntime(launch.ID, launch.Ledger, launch.Attendance, "not started: "+launch.Step)
 	}
 	for _, n := range status.Nodes {
-		if n.SafeToStop && !n.Retired && !w.mayStop[n.LedgerID] {
+		if n.SafeToStop && !n.Retired && !n.Elsewhere && !w.mayStop[n.LedgerID] {
 			w.mayStop[n.LedgerID] = true
 			w.log.Info("this validator has left the ledger's set for good, so its node may stop", "ledger", n.Ledger)
 		}

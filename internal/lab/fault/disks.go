@@ -42,7 +42,15 @@ func (d *Devnet) Wipe(ctx context.Context, s Selection) ([]supervisor.Node, erro
 
 // Rollback copies nodes' folders and their signers', lets them run on for age, kills them and puts the copies back. So
 // they come back with a disk that looks sound and has forgotten what they signed, as a virtual machine's snapshot does.
-func (d *Devnet) Rollback(ctx context.Context, s Selection, age time.Duration) (nodes []supervisor.Node, err error) {
+func (d *Devnet) Rollback(ctx context.Context, s Selection, age time.Duration) ([]supervisor.Node, error) {
+	return d.RollbackOver(ctx, s, func() error {
+		sleep.For(ctx, age)
+		return ctx.Err()
+	})
+}
+
+// RollbackOver is Rollback for as long as meanwhile takes.
+func (d *Devnet) RollbackOver(ctx context.Context, s Selection, meanwhile func() error) (nodes []supervisor.Node, err error) {
 	const suffix = ".earlier"
 	frozen, err := d.Pause(ctx, s)
 	for _, node := range frozen {
@@ -54,8 +62,8 @@ func (d *Devnet) Rollback(ctx context.Context, s Selection, age time.Duration) (
 	if _, thaw := d.Resume(context.WithoutCancel(ctx), s); err != nil || thaw != nil {
 		return nil, cmp.Or(err, thaw)
 	}
-	if !sleep.For(ctx, age) {
-		return nil, ctx.Err()
+	if err := meanwhile(); err != nil {
+		return nil, err
 	}
 	if nodes, err = d.Kill(ctx, s); err != nil {
 		return nil, err

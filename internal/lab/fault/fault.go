@@ -31,7 +31,7 @@ type Devnet struct {
 // Open finds a home's devnet.
 func Open(h home.Home) (*Devnet, error) {
 	plan, err := devnet.Load(h)
-	return &Devnet{home: h, plan: plan}, err
+	return &Devnet{home: h, plan: plan, sparesSigners: err == nil && plan.HasSigners()}, err
 }
 
 // A Selection names nodes. An empty list means all.
@@ -212,7 +212,7 @@ func (d *Devnet) signingKeys(name string) ([]chain.PrivateKey, error) {
 		return nil, fmt.Errorf("there is no validator %.40q; they are %s", name, strings.Join(slices.Compact([]string{names[0], names[len(names)-1]}), " to "))
 	}
 	if slices.Contains(d.plan.Local(d.home), name) {
-		return signingkeys.Read(devnet.ValidatorHome(d.home, name))
+		return signingkeys.Read(d.plan.KeysHome(d.home, name))
 	}
 	return []chain.PrivateKey{d.plan.SigningKey(index)}, nil
 }

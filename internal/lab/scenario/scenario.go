@@ -42,7 +42,7 @@ type Sizes struct {
 	// Rate is the honest load on each ledger, and Duration how long the trouble lasts.
 	Rate     float64       `json:"rate"`
 	Duration time.Duration `json:"-"`
-	// Size counts the stake changes, withdrawals or copies of evidence.
+	// Size counts the stake changes, withdrawals, copies of evidence or random faults.
 	Size int `json:"size,omitempty"`
 }
 
@@ -59,7 +59,7 @@ type Scenario struct {
 }
 
 // All lists the scenarios.
-var All = []*Scenario{updateStorm, slowConsumer, evidenceFlood, downtime, chaos, powerCut, overload, hostile}
+var All = []*Scenario{updateStorm, slowConsumer, evidenceFlood, downtime, chaos, powerCut, overload, hostile, failover}
 
 // The verdicts of a Finding. Only a bound on speed can be missed without failing.
 const (
@@ -116,6 +116,8 @@ func Run(ctx context.Context, name string, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	result := &Result{Scenario: name, Seed: options.Seed, Sizes: options.Sizes, Findings: []Finding{}, Home: folder, History: h.Path("history")}
 	st := &stage{Options: options, steps: s.steps, ctx: ctx, home: h, result: result, rng: rand.New(rand.NewPCG(options.Seed, 0)), began: time.Now()}
 	err = st.perform(s)

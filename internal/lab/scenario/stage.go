@@ -47,6 +47,8 @@ type stage struct {
 	traffic load.Config
 	run     *load.Run
 	summary *figures.Summary
+	// wires lead from each host to its remote signer, in a scenario that has those.
+	wires map[string]*fault.Wire
 }
 
 // recoverWithin is how long a network that has been mended gets to work again.

@@ -1,0 +1,94 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/home"
+	"harbor/internal/host/remotesigner"
+	"harbor/internal/host/signerhost"
+	"harbor/internal/host/supervisor"
+	"harbor/internal/sleep"
+)
+
+// SignalSigner sends a signal to a validator's remote signer, if that runs. The devnet restarts one that is killed, a second later.
+func (d *Devnet) SignalSigner(validator string, signal syscall.Signal) error {
+	pid, err := home.Holder(signerhost.LockPath(devnet.SignerHome(d.home, validator)))
+	if pid > 0 {
+		if err = syscall.Kill(pid, signal); errors.Is(err, syscall.ESRCH) {
+			return nil
+		}
+	}
+	return err
+}
+
+// A Wire lies between one host and its remote signer. While it is cut nothing passes, and neither end is told.
+type Wire struct{ IsCut atomic.Bool }
+
+// LayWire restarts a host's nodes with a Wire to their signer, which lasts until ctx ends.
+func (d *Devnet) LayWire(ctx context.Context, host string) (*Wire, error) {
+	h := devnet.ValidatorHome(d.home, host)
+	config, err := supervisor.LoadConfig(h)
+	if err != nil {
+		return nil, err
+	}
+	direct := *config
+	identity, signer, err := config.Signer.Split()
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = listener.Close() }) // Nothing rests on it.
+	w := new(Wire)
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go w.join(ctx, near, signer)
+		}
+	}()
+	// The supervisor reads the file only at a restart, so the devnet can later be started again without the wire.
+	config.Signer = remotesigner.NewAddress(identity, listener.Addr().String())
+	return w, errors.Join(config.Save(h), devnet.Control(d.home, host).Roll(ctx), direct.Save(h))
+}
+
+// join ignores errors, since either end sees them as the end of its connection.
+func (w *Wire) join(ctx context.Context, near net.Conn, signer string) {
+	far, err := net.Dial("tcp", signer)
+	if err != nil {
+		_ = near.Close()
+		return
+	}
+	carry := func(to, from net.Conn) {
+		held := heldWriter{ctx, w, to}
+		_, _ = io.Copy(held, from)
+		held.await()
+		_ = to.Close()
+	}
+	go carry(near, far)
+	carry(far, near)
+}
+
+type heldWriter struct {
+	ctx  context.Context
+	wire *Wire
+	to   io.Writer
+}
+
+func (h heldWriter) await() {
+	for isAlive := true; isAlive && h.wire.IsCut.Load(); {
+		isAlive = sleep.For(h.ctx, 10*time.Millisecond)
+	}
+}
+
+func (h heldWriter) Write(data []byte) (int, error) {
+	h.await()
+	return h.to.Write(data)
+}
