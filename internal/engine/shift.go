@@ -2,8 +2,11 @@ package engine
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/upkeep"
 	"harbor/internal/ledger"
 	"harbor/internal/signer/shift"
@@ -22,9 +25,16 @@ type Legacy struct {
 // Beat returns the node's sign of life for a shared signer.
 func (e *Engine) Beat() shift.Beat {
 	return shift.Beat{
-		Height: e.head.Height, ProviderHeight: e.head.NextProviderHeight,
+		Height: e.head.Height, ProviderHeight: e.head.NextProviderHeight, Lonely: e.isLonely(),
 		InTouch: !e.stopped() && e.standing.InTouch(), Signing: !e.stopped() && e.seat.IsSigning(e.height),
 	}
+}
+
+// isLonely is false for a validator that needs no other.
+func (e *Engine) isLonely() bool {
+	h, since := e.height, e.env.Uptime()-time.Second
+	hasSpoken := func(p *peerset.Peer) bool { return p.Seat >= 0 && p.HeardAt > since }
+	return h.Self >= 0 && !h.Set.IsQuorum(h.Member(h.Self).Power) && !slices.ContainsFunc(e.env.Peers.All(), hasSpoken)
 }
 
 // EndShift stops the engine with shift.ErrOver. Its jobs still end in good order, so that the state stays whole.

@@ -23,7 +23,9 @@ type Host struct {
 	Beat  Beat   `json:"beat"`
 	Shift Number `json:"shift,string"`
 
-	wait wait
+	// heardOf is the height of its newest beat that was not lonely.
+	heardOf uint64
+	wait    wait
 	// replaced counts the shifts that it has lost by its own fault.
 	replaced int
 }
@@ -76,6 +78,9 @@ func (r *Roster) Hosts() (hosts []Host) {
 
 // Beat takes a host's beat. If that begins its shift, it says why.
 func (r *Roster) Beat(h *Host, beat Beat) (reason string) {
+	if !beat.Lonely {
+		h.heardOf = beat.Height
+	}
 	if h.Beat = beat; h == r.holder {
 		r.isSettled = r.isSettled || beat.InTouch
 		for _, other := range r.hosts {
@@ -111,11 +116,11 @@ func (r *Roster) judgeVacancy(h *Host) (reason string) {
 
 func (r *Roster) judgeHolder(rival *Host) (reason string) {
 	w, own, held := &rival.wait, rival.Beat, r.holder.Beat
-	if held.Height >= w.mark {
+	if r.holder.heardOf >= w.mark {
 		w.mark, w.ahead = own.Height, 0
 	}
 	w.unheard++
-	countIf(&w.ahead, held.Height < w.mark)
+	countIf(&w.ahead, r.holder.heardOf < w.mark)
 	countIf(&w.inTouchAlone, own.InTouch && !held.InTouch && own.Height >= held.Height)
 	countIf(&w.level, own.InTouch && own.Height+1 >= held.Height)
 

@@ -77,6 +77,13 @@ func TestAStandbyTakesOverAtItsNextBeatFromAPrimaryThatHasHungUp(t *testing.T) {
 	require.Len(t, p.Hosts(), 1)
 }
 
+func TestAPrimaryThatGetsItsBlocksOnlyFromItsStandbyIsReplaced(t *testing.T) {
+	p := newPair(t)
+	lonely := func() *Beat { return &Beat{Height: p.level().Height, InTouch: true, Lonely: true} }
+	require.Empty(t, p.run(1000, steady(*lonely()), steady(*p.level())), "on a ledger that makes no block, nobody need speak")
+	require.Equal(t, []string{"a has fallen behind"}, p.run(patience+1, lonely, p.level))
+}
+
 func TestAHostThatIsAlwaysALittleLateKeepsItsShift(t *testing.T) {
 	p := newPair(t)
 	late := func() *Beat { return &Beat{Height: uint64((p.beats - patience + 1) / beatsPerBlock), InTouch: true} }
