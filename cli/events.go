@@ -19,7 +19,7 @@ func (p *program) eventsCommand() *cobra.Command {
 		Use:   "events",
 		Short: "List what has happened on a ledger, or follow it",
 		Long: `List a ledger's events in order. Each is verified, and none can be left out.
-For one account's past, ` + "`harbor history`" + ` is far quicker, on a node with an index.
+For one account's past, --trust-index is far quicker, on a node of your own with an index.
 Store an event's cursor together with its effect and resume with --after, and each
 event takes effect exactly once. With --after or --follow, the events of a ledger
 that has been taken over go on with those of its successor. With --json as well,
@@ -28,11 +28,15 @@ a line of kind reader:progress gives a newer cursor after a minute without event
   harbor events --ledger quill --account bob --after 12:3@1 --follow --json`,
 	}
 	var filter client.EventFilter
-	name := ledgerFlag(command)
+	name, readPeriod := ledgerFlag(command), periodFlags(command)
 	account := command.Flags().String("account", "", "only events from or to this `account`")
 	after := command.Flags().String("after", "", "start after the event with this `cursor` (default the ledger's start)")
 	command.Flags().BoolVar(&filter.Follow, "follow", false, "go on with new blocks until interrupted")
+	command.Flags().BoolVar(&filter.TrustIndex, "trust-index", false, "with --account: read only the blocks that the node's index names; a lying node can then leave events out")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if filter.Period, err = readPeriod(); err != nil {
+			return err
+		}
 		if filter.OneLedger = *after == "" && !filter.Follow; *after != "" {
 			if err := filter.After.UnmarshalText([]byte(*after)); err != nil {
 				return err

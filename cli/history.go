@@ -15,14 +15,18 @@ func (p *program) historyCommand() *cobra.Command {
 		Short: "List all that an account has done, from its opening balance",
 		Long: `List an account's opening balance, and then each of its events with the balance after it.
 This needs a node that keeps an index: start one with ` + "`harbor node run --index`" + `, and pass its URL to --node.
-Each line is verified, and the command fails if any is missing. To prove that, it reads the results of every block.`,
+Each line is verified, and the command fails if any is missing. To prove that, it reads the results of every block, from --since on.`,
 		Example: "  harbor history bob --ledger quill --node http://127.0.0.1:8080",
 		Args:    console.Arguments("ACCOUNT"),
 	}
-	name := ledgerFlag(command)
+	name, readPeriod := ledgerFlag(command), periodFlags(command)
 	trustsIndex := command.Flags().Bool("trust-index", false, "read only the blocks that the index names; a lying node can then leave out lines that cancel")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		account, err := p.Home.Account(args[0])
+		if err != nil {
+			return err
+		}
+		period, err := readPeriod()
 		if err != nil {
 			return err
 		}
@@ -30,11 +34,8 @@ Each line is verified, and the command fails if any is missing. To prove that, i
 		if err != nil {
 			return err
 		}
-		book, history := p.addressBook(), ledger.History
-		if *trustsIndex {
-			history = ledger.HistoryTrustingIndex
-		}
-		for entries, err := range history(command.Context(), account) {
+		book, request := p.addressBook(), client.StatementRequest{Account: account, Period: period, TrustIndex: *trustsIndex}
+		for entries, err := range client.Statement(command.Context(), ledger, request) {
 			if err == nil {
 				err = console.PrintLines(p.Console, entries, func(entry client.Entry) string {
 					return fmt.Sprintf("%-8d %v  %s; balance %s", entry.Height, entry.Time, describeWithMemo(entry.Event, book), console.Amount(entry.Balance))

@@ -41,6 +41,10 @@ type EventFilter struct {
 	After Cursor
 	// Account, unless zero, keeps only events from or to it.
 	Account chain.Address
+	// With Until, the events end at the first block that is not before it, even for a follower.
+	Period
+	// TrustIndex, with Account, reads only the past blocks that a node's index names. A lying node can then leave events out.
+	TrustIndex bool
 	// Follow goes on with new blocks, through any outage, until the context ends.
 	Follow bool
 	// OneLedger ends with a retired ledger's last block, and leaves out its successors. It needs no provider,
@@ -60,6 +64,9 @@ type match struct {
 
 func (f *EventFilter) apply(block *Block) (matches []match, _ error) {
 	header := &block.Header
+	if header.Time < f.Since {
+		return nil, nil
+	}
 	place := cursorOn(header.Ledger, header.Height, 0)
 	// Most results do not mention the account, and need no decoding.
 	for index, encoded := range block.Results {

@@ -68,9 +68,14 @@ type stay struct {
 	// last is a block that is known to be final. With isEnd, the reader needs none after it.
 	last  uint64
 	isEnd bool
+	// hasSought means that the reader has passed over the blocks before its period.
+	hasSought bool
 }
 
 func (r *eventReader) start(ctx context.Context, asked *Ledger) error {
+	if r.filter.TrustIndex && r.filter.Account.IsZero() {
+		return errors.New("an index finds the events of one account, so name one")
+	}
 	if asked.byName {
 		r.name = asked.name
 	}
@@ -161,6 +166,9 @@ func (r *eventReader) next(ctx context.Context) (_ []EventPage, more bool, _ err
 	if r.isEnd && r.filter.After.Height > r.last {
 		return r.leave(ctx)
 	}
+	if err := r.seek(ctx); err != nil {
+		return nil, true, r.waitOut(ctx, err)
+	}
 	pages, unread := r.read(ctx)
 	if ctx.Err() != nil {
 		return nil, false, context.Cause(ctx)
@@ -175,6 +183,9 @@ func (r *eventReader) next(ctx context.Context) (_ []EventPage, more bool, _ err
 	if last, hasEnded := r.fate.Last(); hasEnded {
 		pages = slices.DeleteFunc(pages, func(page EventPage) bool { return page.Cursor.isPast(last) })
 	}
+	if over := slices.IndexFunc(pages, func(page EventPage) bool { return r.filter.isOverAt(page.Time) }); over >= 0 {
+		return pages[:over], false, r.checkStillNamed(ctx)
+	}
 	if len(pages) > 0 {
 		r.filter.After = pages[len(pages)-1].Cursor
 	}
@@ -186,8 +197,7 @@ func (r *eventReader) leave(ctx context.Context) (_ []EventPage, more bool, _ er
 	successor := r.fate.Successor
 	switch {
 	case r.filter.OneLedger && r.ledger.byName:
-		fate, err := r.inquiry.Fate(ctx)
-		return nil, false, cmp.Or(err, r.ledger.checkNameBy(&fate))
+		return nil, false, r.checkStillNamed(ctx)
 	case successor == nil:
 		if err := r.checkName(); err != nil || !r.filter.Follow {
 			return nil, false, err
@@ -202,6 +212,15 @@ func (r *eventReader) leave(ctx context.Context) (_ []EventPage, more bool, _ er
 	r.enter(next, Cursor{})
 	// This page lets the caller store that the predecessor is done with, whose nodes will not run for ever.
 	return []EventPage{{Cursor: r.filter.After}}, true, nil
+}
+
+// checkStillNamed is for a reader of one ledger, which has not asked the provider before its end.
+func (r *eventReader) checkStillNamed(ctx context.Context) error {
+	if !r.filter.OneLedger || !r.ledger.byName || r.filter.Follow {
+		return nil
+	}
+	fate, err := r.inquiry.Fate(ctx)
+	return cmp.Or(err, r.ledger.checkNameBy(&fate))
 }
 
 // checkName fails if the name that the caller asked for has passed to a ledger that is no successor.
@@ -235,6 +254,9 @@ func (r *eventReader) unreadable(cause error) error {
 }
 
 func (r *eventReader) read(ctx context.Context) ([]EventPage, error) {
+	if r.filter.TrustIndex && r.filter.After.Height < r.last {
+		return r.readIndexed(ctx)
+	}
 	// Without an account every transaction matches, so every memo is needed.
 	span := BlockRange{From: r.filter.After.Height, Results: true, Body: r.filter.Account.IsZero(), Wait: followWait}
 	if r.isEnd {

@@ -6,16 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"harbor/api"
-	"harbor/api/harborv1"
 	"harbor/app"
 	"harbor/chain"
-	"harbor/client/internal/nodes"
 	"harbor/client/internal/verify"
 )
 
-// OpeningBalance is the kind of a history's first entry, whose amount is what the account held as the ledger started.
+// OpeningBalance is the kind of a history's first entry, whose amount is what the account held as the ledger or the period started.
 const OpeningBalance = "opening_balance"
 
 // An Entry is a proven event from or to an account. Its cursor is zero, since only all of a block's results prove that.
@@ -32,18 +31,29 @@ type Entry struct {
 // has undone, or after it if the takeover came later, and with ErrUnchecked after the last entry if that cannot be told.
 // Unless it ends in an error, it has all that was saved before the call began.
 func (l *Ledger) History(ctx context.Context, account chain.Address) iter.Seq2[[]Entry, error] {
-	return l.history(ctx, account, false)
+	return Statement(ctx, l, StatementRequest{Account: account})
 }
 
 // HistoryTrustingIndex is History for the node's own operator, and reads only the blocks that the index names. It ends in
 // an error unless the entries add up to today's proven balance, but a node could leave out some that cancel each other.
 func (l *Ledger) HistoryTrustingIndex(ctx context.Context, account chain.Address) iter.Seq2[[]Entry, error] {
-	return l.history(ctx, account, true)
+	return Statement(ctx, l, StatementRequest{Account: account, TrustIndex: true})
 }
 
-func (l *Ledger) history(ctx context.Context, account chain.Address, trustsIndex bool) iter.Seq2[[]Entry, error] {
+// A StatementRequest chooses a part of an account's history.
+type StatementRequest struct {
+	Account chain.Address
+	Period
+	// TrustIndex reads as HistoryTrustingIndex does.
+	TrustIndex bool
+}
+
+// Statement is History for a period. Nodes keep no past state, so it works the opening balance out from today's.
+// For that it first reads from the period's start to the newest block.
+func Statement(ctx context.Context, l *Ledger, request StatementRequest) iter.Seq2[[]Entry, error] {
 	return func(yield func([]Entry, error) bool) {
-		if err := l.readHistory(ctx, account, trustsIndex, func(page []Entry) bool { return yield(page, nil) }); err != nil {
+		r := historyReader{request, l}
+		if err := r.read(ctx, func(page []Entry) bool { return yield(page, nil) }); err != nil {
 			yield(nil, err)
 		}
 	}
@@ -51,7 +61,13 @@ func (l *Ledger) history(ctx context.Context, account chain.Address, trustsIndex
 
 var errLeftOut = errors.New("the node has left something out; if it is yours, delete its index folder and start it again")
 
-func (l *Ledger) readHistory(ctx context.Context, account chain.Address, trustsIndex bool, take func([]Entry) bool) error {
+type historyReader struct {
+	StatementRequest
+	ledger *Ledger
+}
+
+func (r *historyReader) read(ctx context.Context, take func([]Entry) bool) error {
+	l := r.ledger
 	if err := l.ready(ctx); err != nil {
 		return err
 	}
@@ -63,62 +79,141 @@ func (l *Ledger) readHistory(ctx context.Context, account chain.Address, trustsI
 	}
 	// A node keeps only its newest state, so the entries must add up to that even if it was undone.
 	closing, err := despiteUndone(ctx, l, func() (Answer[uint64], error) {
-		return verify.Query(ctx, l.verifier.WithUndone(), app.Balance, app.BalanceRequest{Account: account})
+		return verify.Query(ctx, l.verifier.WithUndone(), app.Balance, app.BalanceRequest{Account: r.Account})
 	})
 	if err != nil {
 		return err
 	}
-	var balance, listed uint64
-	for from := uint64(1); from <= closing.Height; {
-		request := &harborv1.GetHistoryRequest{Account: account.String(), FromHeight: from, ToHeight: closing.Height}
-		page, err := nodes.Ask(ctx, l.pool, 0, func(ctx context.Context, n *nodes.Node) (historyPage, error) {
-			return l.askHistory(ctx, n, account, request)
-		})
-		if err == nil && !trustsIndex {
-			err = l.checkComplete(ctx, account, from, page)
-		}
+	last, err := r.lastBefore(ctx, cmp.Or(r.Until, chain.EndOfTime), closing.Height)
+	if err != nil {
+		return err
+	}
+	listed, err := r.opening(ctx, closing, last)
+	if err != nil {
+		return err
+	}
+	// The opening goes with the first page.
+	for from, entries := listed.Height+1, []Entry{listed}; from <= last || entries != nil; entries = nil {
+		page, err := r.page(ctx, from, last)
 		if err != nil {
 			return err
+		}
+		if from == 1 && last > 0 {
+			entries[0], listed = page.opening, page.opening
+		}
+		for _, entry := range page.entries {
+			entry.Balance = entry.applyTo(listed.Balance, r.Account)
+			entries, listed = append(entries, entry), entry
 		}
 		// This comes between reading and yielding, since a slow caller may have let a takeover pass.
 		if fateUnknown == nil {
 			fate, fateUnknown = l.tracker.Recheck(ctx)
 		}
-		undone, isUndone := errors.AsType[*Undone](l.keptBy(&fate, fateUnknown, closing.Height))
-		for i := range page.entries {
-			if height := page.entries[i].Height; isUndone && undone.Successor.Lacks(height) {
-				if undone.Height = height; !take(page.entries[:i]) {
+		if undone, is := errors.AsType[*Undone](l.keptBy(&fate, fateUnknown, closing.Height)); is && undone.Successor.Lacks(listed.Height) {
+			lacked := slices.IndexFunc(entries, func(e Entry) bool { return undone.Successor.Lacks(e.Height) })
+			if undone.Height = listed.Height; lacked >= 0 {
+				if undone.Height = entries[lacked].Height; !take(entries[:lacked]) {
 					return nil
 				}
-				return undone
 			}
-			balance = page.entries[i].applyTo(balance, account)
-			page.entries[i].Balance, listed = balance, page.entries[i].Height
+			return undone
 		}
-		if from = page.last + 1; !take(page.entries) {
+		if from = page.last + 1; !take(entries) {
 			return nil
 		}
 	}
-	if balance != closing.Value {
-		return fmt.Errorf("the history adds up to %d, but the account holds %d at block %d, so %w", int64(balance), closing.Value, closing.Height, errLeftOut)
+	if err := r.checkSum(ctx, listed.Balance, last, closing); err != nil {
+		return err
 	}
 	// The caller may have been slow over the last page too.
 	if fateUnknown == nil {
 		fate, fateUnknown = l.tracker.Recheck(ctx)
 	}
-	if closing.Height < end.Height {
+	switch {
+	case last < closing.Height:
+		// A later block has shown that the period is over.
+		endUnknown = nil
+	case closing.Height < end.Height:
 		endUnknown = fmt.Errorf("the node has blocks only up to %d, and %v went on to block %d; let it catch up", closing.Height, l, end.Height)
 	}
-	return cmp.Or(l.keptBy(&fate, fateUnknown, listed), endUnknown)
+	return cmp.Or(l.keptBy(&fate, fateUnknown, listed.Height), endUnknown)
+}
+
+// lastBefore returns the last block before a time, up to the newest.
+func (r *historyReader) lastBefore(ctx context.Context, t chain.Time, newest uint64) (uint64, error) {
+	switch t {
+	case 0:
+		return 0, nil
+	case chain.EndOfTime:
+		return newest, nil
+	}
+	first, err := firstAt(ctx, r.ledger, t, 1, newest)
+	return first - 1, err
+}
+
+// opening returns the zero Entry if the first page will bring it.
+func (r *historyReader) opening(ctx context.Context, closing Answer[uint64], last uint64) (Entry, error) {
+	height, err := r.lastBefore(ctx, r.Since, closing.Height)
+	if err != nil || height == 0 && last > 0 {
+		return Entry{}, err
+	}
+	if height == 0 {
+		page, err := askHistory(ctx, r.ledger, r.Account, 1, 1)
+		return page.opening, err
+	}
+	gain, err := r.gain(ctx, height+1, closing.Height)
+	if err == nil && closing.Value-gain > chain.MaxAmount {
+		err = fmt.Errorf("the history gains more than the account holds, so %w", errLeftOut)
+	}
+	return openingOf(r.Account, closing.Value-gain, Event{Ledger: r.ledger.domain.Ledger, Height: height, Time: r.Since}), err
+}
+
+func openingOf(account chain.Address, held uint64, place Event) Entry {
+	place.Event = chain.Event{Kind: OpeningBalance, To: account, Amount: held}
+	return Entry{place, held}
+}
+
+// gain returns how the account's balance changed in some blocks. A loss wraps round.
+func (r *historyReader) gain(ctx context.Context, from, to uint64) (gain uint64, _ error) {
+	for from <= to {
+		page, err := r.page(ctx, from, to)
+		if err != nil {
+			return 0, err
+		}
+		for _, entry := range page.entries {
+			gain = entry.applyTo(gain, r.Account)
+		}
+		from = page.last + 1
+	}
+	return gain, nil
+}
+
+// checkSum holds the balance after a block against the proven one. Whole blocks need no such check, so it reads no more of those.
+func (r *historyReader) checkSum(ctx context.Context, balance, height uint64, closing Answer[uint64]) error {
+	if height < closing.Height && !r.TrustIndex {
+		return nil
+	}
+	gain, err := r.gain(ctx, height+1, closing.Height)
+	if err == nil && balance+gain != closing.Value {
+		return fmt.Errorf("the history adds up to %d, but the account holds %d at block %d, so %w", int64(balance+gain), closing.Value, closing.Height, errLeftOut)
+	}
+	return err
+}
+
+func (r *historyReader) page(ctx context.Context, from, to uint64) (historyPage, error) {
+	if from > to {
+		return historyPage{last: to}, nil
+	}
+	page, err := askHistory(ctx, r.ledger, r.Account, from, to)
+	if err == nil && !r.TrustIndex {
+		err = r.ledger.checkComplete(ctx, r.Account, from, page)
+	}
+	return page, err
 }
 
 // checkComplete finds each of the account's events in a page, in order, by reading all results of the blocks that it covers.
 func (l *Ledger) checkComplete(ctx context.Context, account chain.Address, from uint64, page historyPage) error {
 	filter, entries := EventFilter{Account: account}, page.entries
-	if from == 1 {
-		// The opening balance is in no block.
-		entries = entries[1:]
-	}
 	for from <= page.last {
 		blocks, err := l.verifier.FinalBlocks(ctx, BlockRange{From: from, Count: int(min(page.last-from+1, api.MaxPageBlocks)), Results: true})
 		if err != nil {
@@ -146,7 +241,7 @@ func (l *Ledger) checkComplete(ctx context.Context, account chain.Address, from 
 
 // applyTo returns an account's balance after the entry.
 func (e *Entry) applyTo(balance uint64, account chain.Address) uint64 {
-	if e.Kind != chain.EventTransfer && e.Kind != chain.EventFee && e.Kind != chain.EventBurn && e.Height > 0 {
+	if e.Kind != chain.EventTransfer && e.Kind != chain.EventFee && e.Kind != chain.EventBurn {
 		return balance
 	}
 	if e.From == account {
@@ -156,76 +251,4 @@ func (e *Entry) applyTo(balance uint64, account chain.Address) uint64 {
 		balance += e.Amount
 	}
 	return balance
-}
-
-// A historyPage covers the heights up to last.
-type historyPage struct {
-	entries []Entry
-	last    uint64
-}
-
-func (l *Ledger) askHistory(ctx context.Context, n *nodes.Node, account chain.Address, request *harborv1.GetHistoryRequest) (page historyPage, _ error) {
-	response, err := n.Service().GetHistory(ctx, request)
-	if err != nil {
-		return page, err
-	}
-	if page.last = response.ToHeight; page.last < request.FromHeight || page.last > request.ToHeight {
-		return page, errors.New("it sent the history of other blocks than were asked for")
-	}
-	if request.FromHeight == 1 {
-		opening, err := l.believeOpening(ctx, account, response.OpeningProof)
-		if err != nil {
-			return page, err
-		}
-		page.entries = append(page.entries, opening)
-	}
-	previous := request.FromHeight - 1
-	for _, block := range response.Blocks {
-		header, err := l.verifier.Believe(ctx, n, block.GetResults().GetBlock())
-		if err != nil {
-			return page, err
-		}
-		if header.Header.Height <= previous || header.Header.Height > page.last {
-			return page, errors.New("it sent a history whose blocks are out of order")
-		}
-		previous = header.Header.Height
-		events, err := l.believeHistoryBlock(ctx, &header.Header, block, account)
-		if err != nil {
-			return page, err
-		}
-		for _, event := range events {
-			page.entries = append(page.entries, Entry{Event: event})
-		}
-	}
-	return page, nil
-}
-
-func (l *Ledger) believeOpening(ctx context.Context, account chain.Address, proof []byte) (Entry, error) {
-	genesis, err := l.Genesis(ctx)
-	if err != nil {
-		return Entry{}, err
-	}
-	held, err := l.verifier.OpeningBalance(genesis, account, proof)
-	opening := chain.Event{Kind: OpeningBalance, To: account, Amount: held}
-	return Entry{Event: Event{Ledger: l.domain.Ledger, Time: genesis.Time, Event: opening}}, err
-}
-
-func (l *Ledger) believeHistoryBlock(ctx context.Context, header *chain.Header, block *harborv1.HistoryBlock, account chain.Address) ([]Event, error) {
-	results, err := api.VerifyCompactReceipts(block.Results, header)
-	if err != nil {
-		return nil, fmt.Errorf("it sent false results for block %d: %w", header.Height, err)
-	}
-	var matches []match
-	for place, result := range results {
-		if result.Tx != (chain.TxID{}) && place >= len(block.Transactions) {
-			return nil, fmt.Errorf("it sent a result of block %d without its transaction", header.Height)
-		}
-		for i, event := range result.Events {
-			if event.From == account || event.To == account {
-				placed := Event{Ledger: header.Ledger, Height: header.Height, Time: header.Time, Tx: result.Tx, Event: event}
-				matches = append(matches, match{placed, place, result.Events[i:]})
-			}
-		}
-	}
-	return l.complete(ctx, &Block{Body: &chain.Body{Txs: block.Transactions}}, matches)
 }

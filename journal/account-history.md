@@ -19,7 +19,7 @@ deletes and no transactions, and takes about 440 lines. We did not try an embedd
 
 **A checksum for each 256 postings.** The first format had none, and one flipped bit made a search return none of an account's 85 blocks, with no error.
 One checksum for a whole file would have had every start read the whole index, and would miss later damage. So a search checks each page
-that it reads, including those that only steer its bisection. A damaged file is dropped with all later ones, and the node indexes those blocks again.
+that it reads, including those that only steer its bisection. The node indexes a damaged file's blocks again.
 `BenchmarkLoadedBlock` over 3,600 blocks, once each: 4.8 ms a block before and 4.5 ms after, and 2.2 ms for the search in both.
 
 ## Figures
@@ -34,3 +34,24 @@ From a devnet of four validators and a follower that shared three cores, after 1
 
 So the time follows the account and not the ledger: about 3 ms for each loaded block that names it. An account in more than 300 such blocks takes over a second.
 `BenchmarkLoadedBlock` indexed an hour of loaded blocks in 17 s, and a search of that took 2 ms. We have not run an index of a whole day.
+
+## A year of history
+
+A year at 2,000 payments a second is 31 million blocks, and 1.6 TB of index. Reading every block for one account would take 20 to 40 hours. These figures are worked out, and we have not run a year.
+
+**Merges stop at level 3.** They had no limit, so one could rewrite most of the index. One damaged file also discarded every later one, which is up to a year of indexing.
+
+| Top level | Largest file | Files after a year | Pages read by a search of all |
+| --- | --- | --- | --- |
+| 2 | 0.44 GB | 3,800 | 65,000 |
+| 3 (chosen) | 3.5 GB | 470 | 9,400 |
+| 4 | 28 GB | 60 | 1,400 |
+
+At level 3 a damaged file is 67,000 blocks, or five minutes of indexing. At level 4 it would be forty, during which the node gives no history. The later files are kept, and join again when the gap is filled.
+
+**A period is found by bisecting headers,** about 25 verified ones for a year. A call that maps a time to a height would save those round trips, but the client would still have to verify two headers.
+
+**A period's opening balance is worked out backwards.** Our first plan took the lines before `--since` from the index, and checked only the period and the final sum. A node could then leave out
+one line before the period and its opposite after, and every balance in the statement would be wrong. Nodes keep no past state, so the client reads on to the newest block before it prints anything.
+
+**`events --trust-index`** asks the index for heights, and then reads those blocks whole. So its lines have cursors, which those of `history` cannot.

@@ -2,7 +2,7 @@
 // log. It holds nothing that cannot be made again from the blocks.
 //
 // The newest blocks' postings are in memory. Older ones are in sorted files, each for a span of heights. Files
-// are merged as they grow in number, so a search reads few however old the ledger is.
+// are merged as they grow in number, up to a size that bounds the work of a merge, and of making a damaged file again.
 package accountindex
 
 import (
@@ -48,6 +48,8 @@ const (
 	mostRecentPostings, mostRecentBlocks = 1 << 19, 1024
 	// mergedAtOnce files of one level become one of the next.
 	mergedAtOnce = 8
+	// A file of topLevel has at most about 3.5 GB, which is 18 hours of 2,000 payments a second.
+	topLevel = 3
 )
 
 // An Index covers the blocks from the first. One goroutine adds to it, and any may read.
@@ -59,6 +61,8 @@ type Index struct {
 	// recent is of the heights after the last run's, up to through, in their order.
 	recent  []posting
 	through uint64
+	// later has the sound files beyond one that was damaged. They join runs once the gap is filled.
+	later []*run
 
 	// damaged holds the first damage that was found since the last repair.
 	damaged atomic.Pointer[damage]
@@ -81,24 +85,35 @@ func Open(dir string) (*Index, error) {
 	}
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last)) })
 	x := &Index{dir: dir, alarm: make(chan struct{}, 1)}
+	var covered uint64
 	for _, s := range spans {
-		if s.first != x.through+1 {
+		if s.first <= covered {
 			continue
 		}
 		// A file that does not open is made again.
 		if r, err := openRun(dir, s); err == nil {
-			x.runs, x.through = append(x.runs, r), s.last
+			x.later, covered = append(x.later, r), s.last
 		}
 	}
 	for _, file := range files {
-		if !slices.ContainsFunc(x.runs, func(r *run) bool { return r.name() == file.Name() }) {
+		if !slices.ContainsFunc(x.later, func(r *run) bool { return r.name() == file.Name() }) {
 			err = errors.Join(err, os.Remove(filepath.Join(dir, file.Name())))
 		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, x.Close())
 	}
+	x.joinLater()
 	return x, nil
+}
+
+func (x *Index) isGapFilled() bool { return len(x.later) > 0 && x.later[0].first == x.through+1 }
+
+// joinLater needs the recent postings to have been written out.
+func (x *Index) joinLater() {
+	for x.isGapFilled() {
+		x.runs, x.through, x.later = append(x.runs, x.later[0]), x.later[0].last, x.later[1:]
+	}
 }
 
 // Through returns the last height that the index covers.
@@ -109,9 +124,14 @@ func (x *Index) Through() uint64 {
 }
 
 // Add takes the encoded results of the block after Through. It may be called again after an error.
+// Where a gap ends, Through leaps ahead.
 func (x *Index) Add(results [][]byte) error {
+	height := x.through + 1
 	if err := x.tidy(); err != nil {
 		return fmt.Errorf("the index cannot be written: %w", err)
+	}
+	if x.through >= height {
+		return nil
 	}
 	var postings []posting
 	for _, encoded := range results {
@@ -136,16 +156,17 @@ func (x *Index) tidy() error {
 	if len(x.runs) > 0 {
 		s.first = x.runs[len(x.runs)-1].last + 1
 	}
-	if len(x.recent) >= mostRecentPostings || s.last+1-s.first >= mostRecentBlocks {
+	if len(x.recent) >= mostRecentPostings || s.last+1-s.first >= mostRecentBlocks || x.isGapFilled() {
 		written, err := writeRun(x.dir, s, slices.SortedFunc(slices.Values(x.recent), compare))
 		if err != nil {
 			return err
 		}
 		x.mutex.Lock()
 		x.runs, x.recent = append(x.runs, written), x.recent[:0]
+		x.joinLater()
 		x.mutex.Unlock()
 	}
-	for at := len(x.runs) - mergedAtOnce; at >= 0 && x.runs[at].level == x.runs[len(x.runs)-1].level; at = len(x.runs) - mergedAtOnce {
+	for at := len(x.runs) - mergedAtOnce; at >= 0 && isMergeable(x.runs[at:]); at = len(x.runs) - mergedAtOnce {
 		old := slices.Clone(x.runs[at:])
 		merged, err := mergeRuns(x.dir, old)
 		if err != nil {
@@ -159,6 +180,10 @@ func (x *Index) tidy() error {
 		}
 	}
 	return nil
+}
+
+func isMergeable(runs []*run) bool {
+	return runs[0].level < topLevel && !slices.ContainsFunc(runs, func(r *run) bool { return r.level != runs[0].level })
 }
 
 func remove(runs []*run) (err error) {
@@ -195,10 +220,10 @@ func (x *Index) DropDamaged() error {
 		x.mutex.Unlock()
 		return nil
 	}
-	dropped := slices.Clone(x.runs[at:])
+	x.later = slices.Concat(x.runs[at+1:], x.later)
 	x.runs, x.recent, x.through = x.runs[:at], x.recent[:0], d.run.first-1
 	x.mutex.Unlock()
-	return errors.Join(d, remove(dropped))
+	return errors.Join(d, remove([]*run{d.run}))
 }
 
 // Heights returns the blocks from a height on that may name an account, up to so many, and the last height that it searched.
@@ -227,7 +252,7 @@ func (x *Index) Heights(account chain.Address, from uint64, most int) (heights [
 func (x *Index) Close() (err error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	for _, r := range x.runs {
+	for _, r := range slices.Concat(x.runs, x.later) {
 		err = errors.Join(err, r.file.Close())
 	}
 	return err

@@ -24,8 +24,9 @@ func payment(from, to uint64) []byte {
 }
 
 // extend adds blocks in which account n of 1 to 20 pays account 0 at each height that n divides.
-func extend(t *testing.T, x *Index, through uint64) {
-	for height := x.Through() + 1; height <= through; height++ {
+func extend(t *testing.T, x *Index, through uint64) (added int) {
+	for height := x.Through() + 1; height <= through; height = x.Through() + 1 {
+		added++
 		var results [][]byte
 		for payer := uint64(1); payer <= 20; payer++ {
 			if height%payer == 0 {
@@ -34,6 +35,7 @@ func extend(t *testing.T, x *Index, through uint64) {
 		}
 		require.NoError(t, x.Add(results))
 	}
+	return added
 }
 
 func requireAllFound(t *testing.T, x *Index) {
@@ -79,8 +81,8 @@ func TestWhatACrashOrDamageLeavesIsDroppedAndMadeAgain(t *testing.T) {
 	require.Equal(t, torn.first-1, x.Through())
 	files, err := os.ReadDir(dir)
 	require.NoError(t, err)
-	require.Len(t, files, 1)
-	extend(t, x, 11_000)
+	require.Len(t, files, 2)
+	require.Equal(t, mostRecentBlocks+1+11_000%mostRecentBlocks, extend(t, x, 11_000), "the file after the torn one is not made again")
 	requireAllFound(t, x)
 	require.NoError(t, x.Close())
 }
@@ -109,11 +111,27 @@ func TestDamageThatASearchOrAMergeFindsIsRepaired(t *testing.T) {
 			require.Len(t, x.Damaged(), 1)
 			require.ErrorContains(t, x.DropDamaged(), path+" is damaged")
 			require.EqualValues(t, 2*mostRecentBlocks, x.Through())
-			extend(t, x, 9000)
+			require.Less(t, extend(t, x, 9000), 3*mostRecentBlocks, "the later files are kept")
 			requireAllFound(t, x)
 			require.NoError(t, x.DropDamaged())
 			require.NoError(t, x.Close())
 		})
+	}
+}
+
+func TestFilesOfTheTopLevelAreNotMerged(t *testing.T) {
+	for level, want := range map[int]int{topLevel - 1: 1, topLevel: mergedAtOnce} {
+		dir := t.TempDir()
+		for height := uint64(1); height <= mergedAtOnce; height++ {
+			r, err := writeRun(dir, span{height, height, level}, []posting{postingOf(account(1), height)})
+			require.NoError(t, err)
+			require.NoError(t, r.file.Close())
+		}
+		x, err := Open(dir)
+		require.NoError(t, err)
+		require.NoError(t, x.Add(nil))
+		require.Len(t, x.runs, want)
+		require.NoError(t, x.Close())
 	}
 }
 
