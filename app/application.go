@@ -15,9 +15,13 @@ type Application struct {
 	Name string
 	// Version is the newest version of the rules that this code can run, from 1. The code keeps
 	// the behaviour of each earlier one behind View.Version, so that old blocks still replay.
+	// A module need not, since nodes keep the module of each version.
 	Version    uint32
 	Operations []AnyOperation
 	Queries    []AnyQuery
+	// Init, if set, runs once as the first state is built, after the launch's accounts are funded. Sender is the
+	// launcher, and settings is the JSON of --init: see WithSettings. If it fails, nothing is launched.
+	Init func(c *Context, settings []byte) error
 	// EveryBlock, if set, runs after the transactions of each block that may hold some. Like an
 	// operation it is metered, and if it fails it changes nothing: nodes log that, and the block's own
 	// result has the failure's code.
@@ -34,6 +38,8 @@ type Application struct {
 	// CheckMove, if set, can refuse any movement of any asset, whichever operation makes it, but for fees and returns.
 	// It runs before the balances change.
 	CheckMove func(*View, Movement) error
+	// Module is not for builders. Harbor sets it to the hash of the module that the application runs in.
+	Module chain.Hash
 	// Interpreted is not for builders. Harbor sets it for a compiled module, and it gives the same module without
 	// the compiler. A node turns to that when it disagrees with a certified block.
 	Interpreted func() (*Application, error)

@@ -29,7 +29,7 @@ func ServeModule(a *Application) {
 		panic(err)
 	}
 	s, manifest := &served, abi.Manifest{Name: a.Name, Version: a.Version}
-	for i, isSet := range []bool{a.EveryBlock != nil, a.OnArrival != nil, a.OnReturn != nil, a.IsKeyless != nil, a.CheckMove != nil} {
+	for i, isSet := range []bool{a.EveryBlock != nil, a.OnArrival != nil, a.OnReturn != nil, a.IsKeyless != nil, a.CheckMove != nil, a.Init != nil} {
 		if isSet {
 			manifest.Hooks = append(manifest.Hooks, abi.EveryBlock+abi.Entry(i))
 		}
@@ -96,10 +96,15 @@ func dispatch(c *Context, entry abi.Entry, index uint32, input []byte) (answer [
 	case abi.Query:
 		return served.Queries[index].AnswerJSON(&c.View, input)
 	case abi.FromJSON:
-		operation, err := served.Operations[index].FromJSON(input)
-		return operation.Body, err
+		// The description in the manifest lacks some of what the Go types say, so the strict reading is done here.
+		return served.Operations[index].Describe().Arguments.EncodeWith(input, func(text []byte) ([]byte, error) {
+			operation, err := served.Operations[index].FromJSON(text)
+			return operation.Body, err
+		})
 	case abi.ToJSON:
 		return served.Operations[index].ToJSON(input)
+	case abi.Init:
+		return nil, served.Init(c, input)
 	case abi.EveryBlock:
 		return nil, served.EveryBlock(c)
 	case abi.CheckMove:

@@ -20,18 +20,21 @@ import (
 
 func isProvider(ledger *client.Ledger) bool { return ledger.Domain().Ledger == chain.ProviderID }
 
-// applicationOf returns the application that a ledger runs, or nil if this program does not hold it.
+// applicationOf returns the application that a ledger runs, or nil if it is a native one that this program does not hold.
 func (p *program) applicationOf(ctx context.Context, ledger *client.Ledger, describe describer) (*app.Application, error) {
 	if isProvider(ledger) {
 		return provider.Application, nil
 	}
 	name, err := ledger.Application(ctx)
-	if err != nil || !slices.Contains(p.applicationNames(), name) {
+	if err != nil {
 		return nil, err
 	}
 	application, err := p.application(name)
-	if err != nil || !slices.Contains(builtInApplications(), application) {
+	if isBuilders := application != nil && !slices.Contains(builtInApplications(), application); isBuilders {
 		return application, err
+	}
+	if module, err := p.moduleOf(ctx, ledger); module != nil || err != nil || application == nil {
+		return module, err
 	}
 	if isOther, err := runsNamesake(ctx, ledger, application, describe); isOther || err != nil {
 		return nil, err
@@ -124,10 +127,18 @@ func (l describedLedger) encode(described schema.Operation, arguments []byte) (c
 		return chain.Operation{Kind: described.Name, Body: body}, err
 	}
 	declared := l.code.Operation(described.Name)
-	body, err := described.Arguments.EncodeWith(arguments, func(text []byte) ([]byte, error) {
+	read := func(text []byte) ([]byte, error) {
 		operation, err := declared.FromJSON(text)
 		return operation.Body, err
-	})
+	}
+	var body []byte
+	var err error
+	if l.code.Module != (chain.Hash{}) && slices.Contains(l.code.Operations, declared) {
+		// A module calls EncodeWith itself, since only it has the Go types.
+		body, err = read(arguments)
+	} else {
+		body, err = described.Arguments.EncodeWith(arguments, read)
+	}
 	if err == nil {
 		_, err = declared.Decode(body)
 	}
@@ -197,5 +208,5 @@ func (p *program) appCommand() *cobra.Command {
 			}
 		})
 	}
-	return console.Group("app", "See what a ledger's application can do, or build one", show, p.appBuildCommand())
+	return console.Group("app", "See what a ledger's application can do, or build one", show, p.appBuildCommand(), p.appVerifyCommand())
 }

@@ -53,7 +53,7 @@ func (p *program) queryCommand() *cobra.Command {
 		Use:   "query NAME [JSON]",
 		Short: "Run any query of a ledger's application",
 		Long: `Run any query of a ledger's application. "harbor app show" lists them.
-The answer is verified if this program holds the application. Otherwise it is one node's word, and says so.`,
+The answer is verified if the ledger runs a module, or this program holds its application. Otherwise it is one node's word, and says so.`,
 		Example: `  harbor query terms --ledger brightwater
   harbor query item '{"item": 7}' --ledger tessel`,
 		Args: cobra.RangeArgs(1, 2),

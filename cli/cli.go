@@ -16,11 +16,13 @@ import (
 	"harbor/internal/host/console"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/node/queryprocess"
+	"harbor/internal/sandbox/shelf"
 )
 
 // Main runs the command that the process's arguments name, and exits. The program can run the
 // built-in applications and the given ones. A given one replaces a built-in one of the same name.
 func Main(applications ...*app.Application) {
+	shelf.ServeCompiler()
 	queryprocess.Enable(applications...)
 	p := newProgram(console.Standard(), applications)
 	if arguments := os.Args[1:]; supervisor.StartsNode(arguments) {

@@ -32,7 +32,7 @@ func (p *program) consumerCommand() *cobra.Command {
 			Args:    console.Arguments("NAME"),
 			RunE:    func(command *cobra.Command, args []string) error { return p.showConsumer(command.Context(), args[0]) },
 		},
-		p.upgradeCommand(),
+		p.upgradeCommand(), p.setOwnerCommand(),
 		p.voteCommand(&cobra.Command{
 			Use:     "retire NAME",
 			Short:   "Vote, as a validator, to retire a consumer",
@@ -163,6 +163,7 @@ func (r *consumerReport) describe(w io.Writer, recordedState string) {
 	console.Row(w, "Name", fmt.Sprintf("%s (id %d)", r.Name, r.ID))
 	console.Row(w, "State", r.State)
 	console.Row(w, "Application", fmt.Sprintf("%s, version %d", r.Terms.Application, r.Terms.Version))
+	describeCode(w, &r.LedgerDetail)
 	r.describeLineage(w)
 	console.Row(w, "Fee", console.Amount(r.Terms.Fee))
 	if r.BlockGap > 0 {

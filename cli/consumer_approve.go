@@ -19,9 +19,9 @@ const forceUsage = "go on though the application is missing here, as when the va
 func (p *program) approveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "approve NAME",
-		Short: "Approve a launch, as a validator that has installed its application",
-		Long: `Approve a launch, as a validator. This fetches and checks the ledger's first state. Install
-its application first: once over two thirds of the power approve, every validator must run it.
+		Short: "Approve a launch, as a validator",
+		Long: `Approve a launch, as a validator. This fetches and checks the ledger's first state, and its module.
+A native application must be installed first. Once over two thirds of the power approve, every validator must run it.
 
 Another launch can outbid a waiting one and take its name, but never its id. If that name has
 ever passed from one launch to another, the approval needs the --id of the one that you inspected, or that id
@@ -84,7 +84,11 @@ func checkInspected(launch *provider.LedgerDetail, id uint64) error {
 
 // checkLaunch returns the file of a first state that is oversized, which the approver is to hand over.
 func (p *program) checkLaunch(ctx context.Context, launch *provider.LedgerDetail, s scrutiny) (oversized []byte, _ error) {
-	if !s.force {
+	if module, isModule := launch.Module(); isModule {
+		if err := p.tryModule(ctx, launch.Terms.Application, module); err != nil {
+			return nil, fmt.Errorf("%s cannot be approved: %w", launch.Name, err)
+		}
+	} else if !s.force {
 		if err := p.checkInstalled(ctx, s.validator, supervisor.NeedOf(launch)); err != nil {
 			return nil, fmt.Errorf("%s could not run %s: %w", s.validator, launch.Name, err)
 		}

@@ -26,6 +26,7 @@ type funding struct {
 	grants      []string
 	files       []string
 	predecessor string
+	settings    string
 	isCopy      bool
 	terms       lending.Terms
 	issue       issueFlags
@@ -41,6 +42,8 @@ func (p *program) funding(command *cobra.Command) *funding {
 	flags.StringArrayVar(&f.grants, "fund", nil, "an `account=amount` to start with; may be repeated")
 	flags.StringArrayVar(&f.files, "fund-file", nil, "a `CSV` file of accounts and amounts to start with")
 	flags.StringVar(&f.predecessor, "state", "", "start from this `file` of harbor consumer export")
+	flags.StringVar(&f.settings, "init", "", "the settings for the application's Init, as `JSON` or as @FILE")
+	command.MarkFlagsMutuallyExclusive("init", "state")
 	flags.BoolVar(&f.isCopy, "copy", false, "with --state: start a currency of its own, and take over nothing that the exported ledger held or owed")
 	flags.TextVar(&f.terms.Rate, "interest-rate", terms.Rate, "lending: the yearly interest, a `percentage`, which is paid to --from")
 	flags.TextVar(&f.terms.Limit, "loan-limit", terms.Limit, "lending: the `percentage` of a deposit that may be owed")
@@ -79,6 +82,9 @@ func (f *funding) build(ctx context.Context, application *app.Application, versi
 	tree, err := firststate.Build(granted, prepare...)
 	if err != nil {
 		return nil, root, fmt.Errorf("the first state cannot be built: %w", err)
+	}
+	if err := f.initialize(tree, application, version, launcher); err != nil {
+		return nil, root, err
 	}
 	var written bytes.Buffer
 	if root, err = firststate.Write(&written, tree); err == nil && isOversized(uint64(written.Len())) && f.succession == (chain.Succession{}) {

@@ -27,12 +27,15 @@ type launch struct {
 	*sending
 	funding     *funding
 	application *string
-	version     *uint64
-	fee         *uint64
-	deposit     *uint64
-	state       stateFlags
-	gap         chain.Duration
-	wait        time.Duration
+	modulePath  string
+	// module is nil for a native application.
+	module  *moduleFile
+	version *uint64
+	fee     *uint64
+	deposit *uint64
+	state   stateFlags
+	gap     chain.Duration
+	wait    time.Duration
 }
 
 func (p *program) launchCommand() *cobra.Command {
@@ -43,8 +46,9 @@ func (p *program) launchCommand() *cobra.Command {
 state, and wait until the ledger takes transactions. Its funds are its own, and cost
 nothing on the provider. If the command is cut short, run it again: it carries on.
 
-A successor has its predecessor's fee, state price and state limit, unless flags name others.`,
-		Example: `  harbor consumer launch mint --app payments --from alice --fund alice=1000 --fund bob=500
+A successor has its predecessor's module, fee, state price and state limit, unless flags name others.`,
+		Example: `  harbor consumer launch game --module game.wasm --init @settings.json --from studio --fund studio=1000
+  harbor consumer launch mint --app payments --from alice --fund alice=1000 --fund bob=500
   harbor consumer launch airdrop --app payments --from alice --fund-file accounts.csv
   harbor consumer launch credit --app lending --from alice --fund alice=1000 --interest-rate 8%
   harbor consumer launch quill2 --app payments --from alice --state quill.state`,
@@ -52,12 +56,15 @@ A successor has its predecessor's fee, state price and state limit, unless flags
 	}
 	l := &launch{
 		sending: p.sending(command), funding: p.funding(command),
-		application: requiredFlag(command, "app", "the `application`: payments, items, lending or a builder's own"),
+		application: command.Flags().String("app", "", "a native `application`: payments, items, lending or one that validators have installed"),
 		version:     numberFlag(command, "version", "the application's version (default that of the ledger in --state, or else the newest in this program)"),
 		fee:         numberFlag(command, "fee", "what each transaction on the new ledger pays (default 1, or 0 on a devnet, or a predecessor's)"),
 		state:       newStateFlags(command, " (default the fee, or 0 on a devnet, or a predecessor's)"),
 		deposit:     numberFlag(command, "deposit", "funds to hold while the launch waits, to outbid another for its name or place"),
 	}
+	command.Flags().StringVar(&l.modulePath, "module", "", "the application as a `file` of harbor app build, which no validator has to install")
+	command.MarkFlagsMutuallyExclusive("module", "app")
+	command.MarkFlagsMutuallyExclusive("module", "version")
 	console.BlockGapFlag(command, &l.gap, "the ledger")
 	command.Flags().DurationVar(&l.wait, "wait", time.Minute, "how long to wait for approval and the first block; with 0, do not wait")
 	command.RunE = func(command *cobra.Command, args []string) error { return l.run(command.Context(), args[0]) }
@@ -75,6 +82,12 @@ func (l *launch) run(ctx context.Context, name string) error {
 	receipt, record, err := l.enter(ctx, request)
 	if err != nil || l.signOnly {
 		return err
+	}
+	if l.module != nil {
+		l.p.Progress("Handing the validators its module (%s bytes).", console.Amount(request.Module.Bytes))
+		if err := l.offer(ctx, func(to *client.Ledger) error { return to.PutModule(ctx, l.module.code) }); err != nil {
+			return fmt.Errorf("the launch of %s is entered, but no validator took its module (%w); run the same command again", name, err)
+		}
 	}
 	if isOversized(request.FirstStateBytes) && record.ApprovedPower <= record.SetPower/3 {
 		l.p.Progress("No node takes a first state of that size before it is approved, so its approvers will hand over their own exports.")
@@ -100,6 +113,9 @@ func (l *launch) prepare(ctx context.Context, name string) (request provider.New
 	if err != nil {
 		return request, nil, err
 	}
+	if err := l.chooseModule(ctx); err != nil {
+		return request, nil, err
+	}
 	request = provider.NewLedger{Name: name, Deposit: *l.deposit, BlockGap: l.gap, Terms: chain.Terms{
 		Application: *l.application, Version: uint32(min(*l.version, math.MaxUint32)), Fee: *l.fee,
 	}}
@@ -108,7 +124,10 @@ func (l *launch) prepare(ctx context.Context, name string) (request provider.New
 			return request, nil, fmt.Errorf("--state: %w", err)
 		}
 	}
-	application, err := l.p.application(*l.application)
+	if l.module != nil {
+		request.Module = l.module.record()
+	}
+	application, err := l.code()
 	switch {
 	case err != nil:
 		return request, nil, fmt.Errorf("unknown application, or one that cannot run: %w", err)
@@ -153,16 +172,22 @@ func (l *launch) setPrices(ctx context.Context, request *provider.NewLedger) err
 	return err
 }
 
-// handOver tries again for as long as the command may wait, since the launches that take the
-// validators' room for waiting ones may be about to start.
 func (l *launch) handOver(ctx context.Context, root chain.Hash, firstState []byte) error {
+	l.p.Progress("Handing the validators its first state (%s bytes).", console.Amount(uint64(len(firstState))))
+	return l.offer(ctx, func(to *client.Ledger) error {
+		return to.PutFirstState(ctx, root, bytes.NewReader(firstState), int64(len(firstState)))
+	})
+}
+
+// offer tries again for as long as the command may wait, since the launches that take the
+// validators' room for waiting ones may be about to start.
+func (l *launch) offer(ctx context.Context, put func(to *client.Ledger) error) error {
 	ledger, err := l.p.ledger(ctx, chain.ProviderName)
 	if err != nil {
 		return err
 	}
-	l.p.Progress("Handing the validators its first state (%s bytes).", console.Amount(uint64(len(firstState))))
 	for end := time.Now().Add(l.wait); ; {
-		err = ledger.PutFirstState(ctx, root, bytes.NewReader(firstState), int64(len(firstState)))
+		err = put(ledger)
 		if connect.CodeOf(err) != connect.CodeResourceExhausted || time.Now().After(end) || !sleep.For(ctx, handOverRetry) {
 			return err
 		}
@@ -174,6 +199,7 @@ func (l *launch) enter(ctx context.Context, request provider.NewLedger) (*client
 	var record provider.Ledger
 	if !l.signOnly {
 		waiting, err := l.p.ledgerDetail(ctx, request.Name)
+		module, _ := waiting.Module()
 		switch record = waiting.Ledger; {
 		case errors.Is(err, app.ErrNotFound) || err == nil && record.State == provider.StateRetired:
 		case err != nil:
@@ -183,7 +209,7 @@ func (l *launch) enter(ctx context.Context, request provider.NewLedger) (*client
 			return nil, record, nil
 		case record.State != provider.StateLaunching:
 			return nil, record, fmt.Errorf("the name %s is in use by a ledger that is %s; choose another", record.Name, record.State)
-		case record.FirstState == request.FirstState && record.FirstStateBytes == request.FirstStateBytes &&
+		case record.FirstState == request.FirstState && record.FirstStateBytes == request.FirstStateBytes && module == request.Module &&
 			record.Terms == request.Terms && waiting.StateTerms == request.StateTerms && waiting.BlockGap == request.BlockGap && record.Deposit >= request.Deposit:
 			l.p.Progress("This launch is entered already, so it carries on.")
 			return nil, record, nil
@@ -221,8 +247,12 @@ func (l *launch) await(ctx context.Context, record *provider.Ledger) error {
 	case err == nil || ctx.Err() != nil || patient.Err() == nil:
 		return err
 	case record.State == provider.StateLaunching:
-		return fmt.Errorf("%s still awaits approval after %v, and has that of %s; the launch stands, so ask validators to install %s and run `harbor consumer approve %[1]s --id %[5]d`",
-			record.Name, l.wait, describeApprovals(*record), record.Terms.Application, record.ID)
+		first := "install " + record.Terms.Application + " and "
+		if l.module != nil {
+			first = ""
+		}
+		return fmt.Errorf("%s still awaits approval after %v, and has that of %s; the launch stands, so ask validators to %srun `harbor consumer approve %[1]s --id %[5]d`",
+			record.Name, l.wait, describeApprovals(*record), first, record.ID)
 	default:
 		return fmt.Errorf("%s is approved, but has made no block after %v; see `harbor status`", record.Name, l.wait)
 	}

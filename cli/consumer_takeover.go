@@ -40,11 +40,16 @@ func (p *program) checkTakeOver(ctx context.Context, launch *provider.LedgerDeta
 	if err != nil {
 		return nil, err
 	}
+	nextModule, _ := launch.Module()
+	lastModule, _ := retired.Module()
 	switch next, last := launch.Terms, retired.Terms; {
 	case s.allowsAppChange:
 	case next.Application != last.Application:
 		return nil, fmt.Errorf("%s would run %s on the funds and data of %s, which ran %s; pass --allow-app-change only if that application is known to honour them",
 			launch.Name, next.Application, retired.Name, last.Application)
+	case nextModule != lastModule:
+		return nil, fmt.Errorf("%s would run other code than %s did, under the same name; pass --allow-app-change only if that code is known to honour its funds and data",
+			launch.Name, retired.Name)
 	case next.Version < last.Version:
 		return nil, fmt.Errorf("%s would go back to version %d of %s, which cannot see what version %d recorded on %s; pass --allow-app-change only if that version never ran",
 			launch.Name, next.Version, next.Application, last.Version, retired.Name)

@@ -18,9 +18,12 @@ import (
 func (p *program) upgradeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "upgrade NAME",
-		Short: "Vote, as a validator, for a new version of a ledger's application, new prices, a new size limit or quick blocks",
-		Long:  "Install the version first: a node that lacks it stops when it comes into force.",
-		Example: `  harbor consumer upgrade quill --fee 2 --from v0
+		Short: "Propose a ledger's next module, or vote as a validator for a new version or new terms",
+		Long: `A ledger's owner proposes a module with --module, and validators vote for it with --proposal. Nodes fetch it by themselves.
+Before a vote for a native --version, install it: a node that lacks it stops when it comes into force.`,
+		Example: `  harbor consumer upgrade game --module game2.wasm --from studio
+  harbor consumer upgrade game --proposal 1 --from v0
+  harbor consumer upgrade quill --fee 2 --from v0
   harbor consumer upgrade tessel --state-limit 2048 --from v0
   harbor consumer upgrade quill --block-gap 70ms --from v0
   harbor consumer upgrade bazaar --version 2 --at-height 5000 --from v0`,
@@ -31,12 +34,21 @@ func (p *program) upgradeCommand() *cobra.Command {
 	force := command.Flags().Bool("force", false, forceUsage)
 	var gap chain.Duration
 	console.BlockGapFlag(command, &gap, "the ledger")
-	command.MarkFlagsOneRequired("version", "fee", "state-limit", "state-price", "block-gap")
+	module := command.Flags().String("module", "", "as the ledger's owner: propose this `file` of harbor app build")
+	proposal := numberFlag(command, "proposal", "vote for the owner's proposal of this number, from harbor consumer show")
+	terms := []string{"version", "fee", "state-limit", "state-price", "block-gap"}
+	command.MarkFlagsOneRequired(append(terms, "module", "proposal")...)
+	for _, term := range terms {
+		command.MarkFlagsMutuallyExclusive("module", "proposal", term)
+	}
 
 	var record provider.Ledger
 	propose := func(ctx context.Context, args []string) (motion provider.Motion, err error) {
 		if record, err = p.ledgerRecord(ctx, args[0]); err != nil {
 			return motion, err
+		}
+		if *proposal > 0 {
+			return votes.ForProposal(record.ID, *proposal), nil
 		}
 		motion.Terms = &provider.TermsChange{Ledger: record.ID, Version: uint32(min(*version, math.MaxUint32))}
 		if command.Flags().Changed("fee") {
@@ -59,7 +71,11 @@ func (p *program) upgradeCommand() *cobra.Command {
 		}
 		return motion, nil
 	}
-	return p.voteCommand(command, propose, func(ctx context.Context, validator string) error {
+	o := p.operating(command)
+	vote := o.voting(propose, func(ctx context.Context, validator string) error {
+		if *proposal > 0 {
+			return p.checkProposal(ctx, record.ID, *proposal)
+		}
 		if *version <= uint64(record.Terms.Version) || *force {
 			return nil
 		}
@@ -69,6 +85,15 @@ func (p *program) upgradeCommand() *cobra.Command {
 		}
 		return nil
 	})
+	command.MarkFlagsMutuallyExclusive("module", "at-height")
+	command.MarkFlagsMutuallyExclusive("module", "withdraw")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if *module != "" {
+			return o.proposeUpgrade(command.Context(), args[0], *module)
+		}
+		return vote(command, args)
+	}
+	return command
 }
 
 // isOnFirstRules reports whether a ledger's nodes say that it has no state terms yet. Silence is no.

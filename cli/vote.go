@@ -23,11 +23,19 @@ with the same --at-height. harbor settings show lists the votes under way. A vot
 func (p *program) voteCommand(command *cobra.Command, propose func(ctx context.Context, args []string) (provider.Motion, error),
 	checks ...func(ctx context.Context, validator string) error,
 ) *cobra.Command {
+	command.RunE = p.operating(command).voting(propose, checks...)
+	return command
+}
+
+// voting gives a command the flags and the help of a vote, and returns what casts it.
+func (o *operating) voting(propose func(ctx context.Context, args []string) (provider.Motion, error),
+	checks ...func(ctx context.Context, validator string) error,
+) func(*cobra.Command, []string) error {
+	p, command := o.p, o.command
 	command.Long = strings.TrimSpace(command.Short+".\n"+command.Long) + "\n\n" + howVotesCount
-	o := p.operating(command)
 	height := numberFlag(command, "at-height", "the provider block that makes the change (default the one that completes the quorum)")
 	withdraw := command.Flags().Bool("withdraw", false, "take back the vote that had the same flags, if the motion has not passed")
-	command.RunE = func(command *cobra.Command, args []string) error {
+	return func(command *cobra.Command, args []string) error {
 		ctx := command.Context()
 		motion, err := propose(ctx, args)
 		if err != nil {
@@ -55,7 +63,6 @@ func (p *program) voteCommand(command *cobra.Command, propose func(ctx context.C
 		}
 		return p.printReceipt(receipt, v.Name+" voted"+p.standingOf(ctx, motion))
 	}
-	return command
 }
 
 // standingOf tells a person how a motion stands. The vote is saved by now, so a failure says nothing.

@@ -71,6 +71,17 @@ func New(t T, application *app.Application, funds Funds, prepare ...func(app.Sto
 	return l
 }
 
+// Init runs the application's Init, as a launch by a named account does, with the JSON of --init. Call it before the first block.
+func (l *Ledger) Init(launcher, settings string) error {
+	first := l.tree.Draft()
+	defer first.Discard()
+	err := l.application.Initialize(first, l.moment.Version, Address(launcher), []byte(settings))
+	if err == nil {
+		first.Commit()
+	}
+	return err
+}
+
 // A Tx is operations that succeed or fail together.
 type Tx struct {
 	From       string

@@ -34,6 +34,7 @@ func (m *model) checkProviderShown() {
 	m.checkTipsShown()
 	m.checkEndingsShown()
 	m.checkNoIssuerShown()
+	require.Empty(m.t, ask(m, m.network.Provider, provider.ModulesQuery, provider.LedgersRequest{}).Ledgers, "every ledger of the model is native")
 	for _, query := range provider.Application.AllQueries() {
 		require.True(m.t, m.asked[query.Name()], "the model does not cover the query %s", query.Name())
 	}

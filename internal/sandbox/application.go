@@ -10,12 +10,12 @@ import (
 
 // Observed returns the module as a further application, which tells observe of each call, on the caller's goroutine.
 func (m *Module) Observed(observe func(Usage)) *app.Application {
-	a, r := &app.Application{Name: m.manifest.Name, Version: m.manifest.Version}, &runner{m.program, observe}
+	a, r := &app.Application{Name: m.manifest.Name, Version: m.manifest.Version, Module: m.Hash}, &runner{m.program, observe}
 	for index, marks := range m.manifest.Operations {
 		a.Operations = append(a.Operations, newOperation(r, uint32(index), marks))
 	}
 	for index, described := range m.manifest.Queries {
-		a.Queries = append(a.Queries, &query{described, part{r, abi.Query, uint32(index), "query " + described.Name, app.QueryWork}})
+		a.Queries = append(a.Queries, &query{described, part{r, abi.Query, uint32(index), "query " + described.Name, app.QueryWork}, m.Hash})
 	}
 	for _, hook := range m.manifest.Hooks {
 		setHook(r, a, hook)
@@ -32,6 +32,8 @@ func setHook(r *runner, a *app.Application, hook abi.Entry) {
 	case abi.EveryBlock:
 		p := &part{r, hook, 0, "EveryBlock", app.QueryWork}
 		a.EveryBlock = func(c *app.Context) error { return p.change(c, nil) }
+	case abi.Init:
+		a.Init = (&part{r, hook, 0, "Init", app.QueryWork}).change
 	case abi.OnArrival:
 		a.OnArrival = reaction("OnArrival")
 	case abi.OnReturn:
@@ -58,10 +60,14 @@ func setHook(r *runner, a *app.Application, hook abi.Entry) {
 type query struct {
 	described schema.Query
 	part      part
+	module    chain.Hash
 }
 
 func (q *query) Name() string           { return q.described.Name }
 func (q *query) Describe() schema.Query { return q.described }
+
+// Module lets a client check that the state which it has a proof of names this very module.
+func (q *query) Module() chain.Hash { return q.module }
 
 func (q *query) AnswerJSON(v *app.View, request []byte) ([]byte, error) {
 	return q.part.json(v, request)

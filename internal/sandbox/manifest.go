@@ -29,7 +29,7 @@ func readManifest(program *vm.Program) (manifest abi.Manifest, _ error) {
 	if len(manifest.Operations) > maxHandlers || len(manifest.Queries) > maxHandlers {
 		return manifest, fmt.Errorf("it has over %d operations or queries", maxHandlers)
 	}
-	if slices.ContainsFunc(manifest.Hooks, func(hook abi.Entry) bool { return hook < abi.EveryBlock || hook > abi.CheckMove }) {
+	if slices.ContainsFunc(manifest.Hooks, func(hook abi.Entry) bool { return hook < abi.EveryBlock || hook > abi.Init }) {
 		return manifest, errors.New("it has a hook that this release of Harbor lacks")
 	}
 	var problems []error

@@ -45,10 +45,10 @@ var Application = &app.Application{
 	Operations: []app.AnyOperation{
 		payments.Pay, Delegate, Undelegate, Redelegate, Claim,
 		Register, Update, RotateKey, Leave, Unjail, SetCommission,
-		Launch, Approve, Vote, Close, VoteEnd,
+		Launch, Approve, Vote, Close, VoteEnd, ProposeUpgrade, SetOwner,
 	},
 	Queries: []app.AnyQuery{
-		OverviewQuery, LedgersQuery, LedgerQuery, LedgerDetailQuery, LineageQuery, TipQuery, EndingQuery, GenesisQuery, VotesQuery,
+		OverviewQuery, LedgersQuery, LedgerQuery, LedgerDetailQuery, LineageQuery, TipQuery, EndingQuery, GenesisQuery, VotesQuery, ModulesQuery,
 		ValidatorsQuery, ValidatorQuery, PenaltiesQuery, LossesQuery, DuplicateQuery,
 		StakeQuery, WithdrawalsQuery, DelegatorsQuery,
 		transfer.LineQuery, transfer.PassageQuery, transfer.AllowedQuery,
@@ -105,6 +105,8 @@ const (
 	EventRetired  = ledgers.Retired
 	EventEnded    = ledgers.EventEnded
 	EventLapsed   = ledgers.EventLapsed
+	EventProposed = ledgers.EventProposed
+	EventOwner    = ledgers.EventOwner
 	EventSettings = "settings"
 	// EventEnacted marks a motion that took effect, and EventVoid one that passed but that others had
 	// made impossible. Their Subject is the motion's id.

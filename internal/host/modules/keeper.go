@@ -126,6 +126,15 @@ func (k *Keeper) Try(ctx context.Context, c *client.Client, l *provider.Ledger, 
 	return err
 }
 
+// List returns every ledger that has a module, or the proposal of one.
+func List(ctx context.Context, c *client.Client) (listed []provider.ModuleLedger, err error) {
+	err = client.QueryPages(ctx, c.Provider(), provider.ModulesQuery, provider.LedgersRequest{}, func(page client.Answer[provider.ModuleList]) *provider.LedgersRequest {
+		listed = append(listed, page.Value.Ledgers...)
+		return page.Value.Next
+	})
+	return listed, err
+}
+
 // look goes through the provider's list once. A failure with one module stops no other.
 func (k *Keeper) look(ctx context.Context) error {
 	c, err := k.Connect()
@@ -133,12 +142,8 @@ func (k *Keeper) look(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
-	var listed []provider.ModuleLedger
 	listedAt := time.Now()
-	err = client.QueryPages(ctx, c.Provider(), provider.ModulesQuery, provider.LedgersRequest{}, func(page client.Answer[provider.ModuleList]) *provider.LedgersRequest {
-		listed = append(listed, page.Value.Ledgers...)
-		return page.Value.Next
-	})
+	listed, err := List(ctx, c)
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,8 @@ func (s *supervisor) follow(ctx context.Context) {
 	underWay := map[chain.LedgerID]sleep.Bell{}
 	// So does each retired one that has ever run here, until its last block is settled.
 	closing := map[chain.LedgerID]bool{}
+	keeper := s.newModuleKeeper()
+	tasks.Go(func() { keeper.Run(ctx) })
 	for pause := s.lookEvery(); ; {
 		select {
 		case <-s.changed:
@@ -41,6 +43,7 @@ func (s *supervisor) follow(ctx context.Context) {
 			continue
 		}
 		pause = s.lookEvery()
+		keeper.Changed.Ring()
 		for _, id := range retired {
 			if genesis, err := s.Home.Genesis(id); err == nil && !closing[id] {
 				closing[id] = true
@@ -49,7 +52,7 @@ func (s *supervisor) follow(ctx context.Context) {
 		}
 		for _, id := range missing {
 			if underWay[id] == nil {
-				l := &launcher{supervisor: s, id: id, wake: sleep.NewBell()}
+				l := &launcher{supervisor: s, id: id, modules: keeper, wake: sleep.NewBell()}
 				underWay[id] = l.wake
 				tasks.Go(func() { l.run(ctx) })
 			}

@@ -81,13 +81,14 @@ func (p program) or(path string) program {
 	return p
 }
 
-// programFor returns the installed program that runs a ledger. Nothing is ever downloaded.
+// programFor returns the installed program that runs a ledger. No program is ever downloaded.
 func (s *supervisor) programFor(installed *installation, config *Config, genesis *chain.Genesis) (program, error) {
-	application, isProvider := genesis.Terms.Application, genesis.Ledger == chain.ProviderID
-	if path, listed := config.Programs[application]; listed && !isProvider {
+	// Harbor itself runs the provider, and every ledger that was launched from a module.
+	application, isOwn := genesis.Terms.Application, genesis.Ledger == chain.ProviderID || genesis.Module != chain.Hash{}
+	if path, listed := config.Programs[application]; listed && !isOwn {
 		return installed.named[application].or(path), nil
 	}
-	if _, builtIn := installed.Applications[application]; builtIn || isProvider {
+	if _, builtIn := installed.Applications[application]; builtIn || isOwn {
 		return installed.or(s.Program), nil
 	}
 	if installed.Refused[application] != "" {
@@ -119,7 +120,9 @@ func (s *supervisor) checkProgram(ctx context.Context, installed *installation, 
 	if err == nil && next.Applications == nil {
 		next.Build, err = askBuild(ctx, s.Home, next.path)
 	}
-	if err == nil {
+	if err == nil && s.runsModule(l.genesis) {
+		err = next.checkRules(l.genesis.Name, report.Rules)
+	} else if err == nil {
 		err = next.Check(next.path, Need{Application: l.genesis.Terms.Application, Version: report.Version, Rules: report.Rules})
 	}
 	if err == nil {

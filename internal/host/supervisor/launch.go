@@ -14,6 +14,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/genesis/firststate"
 	"harbor/internal/genesis/network"
+	"harbor/internal/host/modules"
 	"harbor/internal/sleep"
 	"harbor/internal/storage/disk"
 )
@@ -29,8 +30,9 @@ const (
 // A launcher takes one ledger from its proposal to a running node.
 type launcher struct {
 	*supervisor
-	id   chain.LedgerID
-	wake sleep.Bell
+	id      chain.LedgerID
+	wake    sleep.Bell
+	modules *modules.Keeper
 	// name is the ledger's, once known. verdict is that on its first state, once checked.
 	name    string
 	checked bool
@@ -100,8 +102,11 @@ func (l *launcher) advance(ctx context.Context) (done bool, _ error) {
 
 // consider gets ready for a ledger that awaits approval, and approves it if that is configured.
 func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provider.LedgerDetail) error {
-	if err := l.checkInstalled(ctx, NeedOf(listed)); err != nil {
-		return err
+	module, isModule := listed.Module()
+	if !isModule {
+		if err := l.checkInstalled(ctx, NeedOf(listed)); err != nil {
+			return err
+		}
 	}
 	byHand := fmt.Sprintf("see `harbor consumer show %s`, and approve it with `harbor consumer approve %[1]s --id %d`", listed.Name, l.id)
 	if listed.FirstStateBytes > firststate.MaxBytes {
@@ -112,8 +117,9 @@ func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provi
 		return fmt.Errorf("its first state is over the limit of %d MiB", firststate.MaxBytes>>20)
 	}
 	config := l.config.Load()
+	approves := config.AutoApprove && !isModule
 	// Nobody has agreed to hold more than the default, or to hand a retired ledger's holdings to the first who asks.
-	automatic := config.AutoApprove && listed.StateTerms.LimitMiB <= chain.DefaultStateLimitMiB && listed.Succession == chain.Succession{}
+	automatic := approves && listed.StateTerms.LimitMiB <= chain.DefaultStateLimitMiB && listed.Succession == chain.Succession{}
 	place := l.room.Load().Places[listed.FirstState]
 	if place.Bytes < int64(listed.FirstStateBytes) || place.Large && !place.Approved && !automatic && !l.Home.HasState(listed.FirstState) {
 		l.note("its first state is not fetched before approval, for lack of room; " + byHand)
@@ -135,7 +141,15 @@ func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provi
 	case !automatic:
 		l.note("ready; " + byHand)
 	default:
-		return l.approve(ctx, c, config)
+		if isModule {
+			if err := l.modules.Try(ctx, c, &listed.Ledger, module); err != nil {
+				return err
+			}
+		}
+		if err := l.sendAsOperator(ctx, c, provider.Approve.With(provider.Approval{Validator: config.Name, Ledger: l.id})); err != nil {
+			return err
+		}
+		l.wake.Ring()
 	}
 	return nil
 }
@@ -189,16 +203,16 @@ func (l *launcher) fetchState(ctx context.Context, c *client.Client, listed *pro
 	return errors.New("waiting for a validator that has its first state")
 }
 
-func (l *launcher) approve(ctx context.Context, c *client.Client, config *Config) error {
-	name, err := l.Home.KeyName(config.Operator)
+// sendAsOperator sends an approval or a vote that the configuration has made automatic.
+func (s *supervisor) sendAsOperator(ctx context.Context, c *client.Client, approval chain.Operation) error {
+	name, err := s.Home.KeyName(s.config.Load().Operator)
 	if err != nil {
 		return fmt.Errorf("ready, but auto_approve needs the operator's key: %w", err)
 	}
-	key, err := l.Home.Key(name)
+	key, err := s.Home.Key(name)
 	if err != nil {
 		return err
 	}
-	approval := provider.Approve.With(provider.Approval{Validator: config.Name, Ledger: l.id})
 	tx, err := c.Provider().Sign(ctx, key, client.Draft{Operations: []chain.Operation{approval}})
 	if err != nil {
 		return err
@@ -210,7 +224,6 @@ func (l *launcher) approve(ctx context.Context, c *client.Client, config *Config
 	if err != nil {
 		return fmt.Errorf("the approval failed: %w", err)
 	}
-	l.wake.Ring()
 	return nil
 }
 

@@ -2,12 +2,14 @@ package supervisor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/modules"
 )
 
 // An ownRecord is what the provider holds that bears on this validator, as of the last look.
@@ -17,6 +19,8 @@ type ownRecord struct {
 	seatedAt time.Time
 	// upgrades has each ledger's version in force, and then those that have passed and await their height.
 	upgrades map[chain.LedgerID][]Upgrade
+	// onModules has the ledgers that run a module.
+	onModules map[chain.LedgerID]bool
 }
 
 func (r *ownRecord) isExcluded() bool {
@@ -58,9 +62,14 @@ func (s *supervisor) keepRecord(ctx context.Context, c *client.Client, self prov
 		}
 		record.upgrades[listed.ID] = upgrades
 	}
+	withModules, unlisted := modules.List(ctx, c)
+	record.onModules = map[chain.LedgerID]bool{}
+	for _, listed := range withModules {
+		record.onModules[listed.ID] = len(listed.Modules) > 0
+	}
 	// The rest is worth having even without the motions.
 	s.record.Store(record)
-	return err
+	return errors.Join(err, unlisted)
 }
 
 // upgradeLacked returns the earliest upgrade that the program of a ledger's node lacks, or nil.
@@ -72,7 +81,7 @@ func (s *supervisor) upgradeLacked(l *ledger, report *Report, record *ownRecord)
 		has = provider.Application.Version
 	}
 	// A program that is missing altogether shows as a node that does not start.
-	if record == nil || err != nil || has == 0 {
+	if record == nil || err != nil || has == 0 || s.runsModule(l.genesis) {
 		return nil
 	}
 	// A node that crashed may have come back on a file that was overwritten since it was last asked.

@@ -8,6 +8,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/host/home"
 	"harbor/internal/host/inquiry"
+	"harbor/internal/host/modules"
 	"harbor/internal/node"
 	"harbor/light"
 )
@@ -25,7 +26,7 @@ type Site struct {
 func (s Site) Follower(genesis *chain.Genesis, seeds []Endpoint) (node.Config, error) {
 	config := node.Config{
 		Dir: (&Config{Data: DefaultData}).Node(s.Home, genesis).Dir, Genesis: genesis,
-		FirstState: s.Home.StatePath(genesis.FirstState), Log: s.Log.With("ledger", genesis.Name),
+		FirstState: s.Home.StatePath(genesis.FirstState), Modules: modules.ShelfOf(s.Home), Log: s.Log.With("ledger", genesis.Name),
 	}
 	profile, err := s.Home.Profile()
 	if err != nil {
@@ -47,7 +48,10 @@ func (s Site) Follower(genesis *chain.Genesis, seeds []Endpoint) (node.Config, e
 	} else {
 		config.Liable = inquiry.Liable(s.Home, config.Log)
 		config.Tip = inquiry.Tip(s.Home, genesis.Ledger)
-		config.Application, err = s.Application(genesis.Terms.Application)
+		config.LoadModule = modules.Loader(s.Home, config.Log)
+		if genesis.Module == (chain.Hash{}) {
+			config.Application, err = s.Application(genesis.Terms.Application)
+		}
 	}
 	return config, err
 }

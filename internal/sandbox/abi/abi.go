@@ -34,6 +34,7 @@ const (
 	OnReturn
 	IsKeyless
 	CheckMove
+	Init
 )
 
 // A Call is something that a module asks of the node. Most are the method of app.View or app.Context that has

@@ -8,7 +8,7 @@ type Manifest struct {
 	Version    uint32         `json:"version"`
 	Operations []Operation    `json:"operations"`
 	Queries    []schema.Query `json:"queries"`
-	// Hooks has those of EveryBlock, OnArrival, OnReturn, IsKeyless and CheckMove that the application sets.
+	// Hooks has the entries from EveryBlock on that the application sets.
 	Hooks []Entry `json:"hooks"`
 }
 
