@@ -62,7 +62,7 @@ func TestAPeriodGivesExactlyItsEventsAndTheirBalances(t *testing.T) {
 			}
 			require.Equal(t, want[1:], listed, "%+v", period)
 			if trusts {
-				require.Less(t, blocksRead.Load(), int64(10), "%+v", period)
+				require.LessOrEqual(t, blocksRead.Load(), int64(11), "the results and the body of five blocks, and the last block")
 			} else if period.Since >= at(100) {
 				require.Less(t, blocksRead.Load(), int64(40), "%+v", period)
 			}
