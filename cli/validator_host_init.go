@@ -29,6 +29,7 @@ type initFlags struct {
 	address, api, operator, out, signer string
 	stake                               uint64
 	privateAPI, autoApprove             bool
+	approveModules                      bool
 }
 
 func (p *program) validatorInitCommand() *cobra.Command {
@@ -50,6 +51,7 @@ and pass its address to --operator. Every further host of the validator needs --
 	command.Flags().StringVar(&flags.operator, "operator", "", "the `account` that controls the validator (default a key named NAME)")
 	command.Flags().Var(number{&flags.stake, 1}, "stake", "the operator's own stake, for the record")
 	command.Flags().BoolVar(&flags.autoApprove, "auto-approve", false, "approve every launch whose application is installed")
+	command.Flags().BoolVar(&flags.approveModules, "approve-modules", false, "approve every launch of a module, and every upgrade that its owner proposes")
 	command.Flags().StringVar(&flags.out, "out", "", "the `file` for the public record (default NAME.json in the home)")
 	command.Flags().StringVar(&flags.signer, "signer", "", "sign through the remote signer at this `ID@host:port`, and make no signing key or record")
 	command.MarkFlagsMutuallyExclusive("signer", "out")
@@ -126,7 +128,7 @@ func newValidatorConfig(name string, flags initFlags) (config *supervisor.Config
 	if err := chain.CheckName(name); err != nil {
 		return nil, fmt.Errorf("the validator's %w", err)
 	}
-	config = &supervisor.Config{Name: name, AutoApprove: flags.autoApprove, Data: supervisor.DefaultData}
+	config = &supervisor.Config{Name: name, AutoApprove: flags.autoApprove, ApproveModules: flags.approveModules, Data: supervisor.DefaultData}
 	config.Signer = remotesigner.Address(flags.signer)
 	if config.Address, err = publishedEndpoint("--address", flags.address); err != nil {
 		return nil, err

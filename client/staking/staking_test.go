@@ -47,7 +47,7 @@ func TestStakeIsDelegatedAndReadBackVerified(t *testing.T) {
 
 func TestEveryOperationAndQueryAndEveryTypeInOneHasAPublicName(t *testing.T) {
 	declared := map[string]bool{}
-	for _, name := range []string{"queries.go", "staking.go", "validators.go"} {
+	for _, name := range []string{"modules.go", "queries.go", "staking.go", "validators.go"} {
 		file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.SkipObjectResolution)
 		require.NoError(t, err)
 		ast.Inspect(file, func(node ast.Node) bool {

@@ -117,7 +117,7 @@ func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provi
 		return fmt.Errorf("its first state is over the limit of %d MiB", firststate.MaxBytes>>20)
 	}
 	config := l.config.Load()
-	approves := config.AutoApprove && !isModule
+	approves := config.AutoApprove && !isModule || config.ApproveModules && isModule
 	// Nobody has agreed to hold more than the default, or to hand a retired ledger's holdings to the first who asks.
 	automatic := approves && listed.StateTerms.LimitMiB <= chain.DefaultStateLimitMiB && listed.Succession == chain.Succession{}
 	place := l.room.Load().Places[listed.FirstState]

@@ -11,7 +11,7 @@ func (s *supervisor) newModuleKeeper() *modules.Keeper {
 		Shelf: modules.ShelfOf(s.Home), Log: s.Log, Connect: s.connect, Send: s.sendAsOperator, Changed: sleep.NewBell(),
 		Validator: func() (string, bool) {
 			config := s.config.Load()
-			return config.Name, false
+			return config.Name, config.ApproveModules
 		},
 	}
 }
