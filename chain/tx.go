@@ -114,6 +114,9 @@ func (tx *Tx) WithSeal(seal Seal) (*Tx, error) {
 	return tx.withTrailer(seal.Signature[:]), nil
 }
 
+// Unsigned returns a copy of the transaction that has zeros for its signature.
+func (tx *Tx) Unsigned() *Tx { return tx.withTrailer(make([]byte, len(Signature{}))) }
+
 // withTrailer returns a copy of the transaction in which other bytes follow the body.
 func (tx *Tx) withTrailer(trailer []byte) *Tx {
 	other := *tx

@@ -63,7 +63,7 @@ the provider has recorded as its last. Run it on the validator's host, where wha
 		}
 		summary := fmt.Sprintf("%s approved %s (id %d), which runs version %d of %s", v.Name, launch.Name, launch.ID, launch.Terms.Version, launch.Terms.Application)
 		err = o.send(ctx, chain.ProviderName, summary, provider.Approve.With(provider.Approval{Validator: v.Name, Ledger: launch.ID}))
-		if err != nil || oversized == nil {
+		if err != nil || oversized == nil || o.dryRun {
 			return err
 		}
 		return p.handOverApproved(ctx, &launch, oversized)

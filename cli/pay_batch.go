@@ -26,7 +26,7 @@ import (
 type batchRun struct {
 	*sending
 	path, asset string
-	key         chain.PrivateKey
+	key         signingKey
 	ledger      *client.Ledger
 	pay         func(to chain.Address, amount uint64) chain.Operation
 	order       payouts.Order
@@ -180,7 +180,7 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 			return nil, payouts.ErrInvalidRow
 		}
 		r.draft.Operations = []chain.Operation{pay}
-		return client.Sign(r.ledger.Domain(), r.key, r.draft)
+		return client.SignWith(ctx, r.ledger.Domain(), r.key.signer, r.draft)
 	}, func() {
 		if report := r.report(0); report.Paid < report.Rows {
 			r.p.Progress("%s of %s rows are paid.", console.Amount(uint64(report.Paid)), console.Amount(uint64(report.Rows)))

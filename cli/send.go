@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 	"unicode/utf8"
 
@@ -16,13 +17,14 @@ import (
 
 // A sending is the flags and the steps that every transaction command shares.
 type sending struct {
-	p        *program
-	command  *cobra.Command
-	from     string
-	after    string
-	expiry   string
-	draft    client.Draft
-	signOnly bool
+	p       *program
+	command *cobra.Command
+	from    string
+	after   string
+	expiry  string
+	draft   client.Draft
+	// signOnly means that nothing is sent. It is set in a dry run too.
+	signOnly, dryRun bool
 	// isDescribed means that the operations were written by the ledger's own description.
 	isDescribed bool
 }
@@ -39,23 +41,21 @@ func (p *program) sending(command *cobra.Command) *sending {
 	command.MarkFlagsMutuallyExclusive("expires-in", "expires-at")
 	flags.Var(number{&s.draft.MaxFee, 0}, "max-fee", "the highest fee to accept (default the ledger's fee, and its price for the state that this is likely to add)")
 	flags.BoolVar(&s.signOnly, "sign-only", false, "print the signed transaction, for harbor tx send, and do not send it")
+	flags.BoolFunc("dry-run", dryRunUsage, func(text string) (err error) {
+		s.dryRun, err = strconv.ParseBool(text)
+		s.signOnly = s.dryRun
+		return err
+	})
+	command.MarkFlagsMutuallyExclusive("sign-only", "dry-run")
 	return s
 }
 
 // key returns the key that signs.
-func (s *sending) key() (chain.PrivateKey, error) {
+func (s *sending) key() (signingKey, error) {
 	if s.from == "" {
-		return chain.PrivateKey{}, errors.New("--from is missing; name the key that signs, one of `harbor keys list`")
+		return signingKey{}, errors.New("--from is missing; name the key that signs, one of `harbor keys list`")
 	}
-	address, err := chain.ParseAddress(s.from)
-	if err != nil {
-		return s.p.Key(s.from)
-	}
-	name, err := s.p.Home.KeyName(address)
-	if err != nil {
-		return chain.PrivateKey{}, fmt.Errorf("no key in %s signs for %v; add it with `harbor keys import`", s.p.Home, address)
-	}
-	return s.p.Key(name)
+	return s.p.signingKey(s.from, s.dryRun)
 }
 
 // send signs the operations, waits for their verified receipt and prints it. Summary says what they
@@ -69,7 +69,7 @@ func (s *sending) send(ctx context.Context, ledgerName, summary string, operatio
 }
 
 // submit is send for a command that has more to do before it prints. With --sign-only it prints the
-// signed transaction and returns no receipt.
+// signed transaction, and with --dry-run a preview. Then it returns no receipt.
 func (s *sending) submit(ctx context.Context, ledgerName string, operations ...chain.Operation) (*client.Receipt, error) {
 	key, err := s.key()
 	if err != nil {
@@ -85,6 +85,9 @@ func (s *sending) submit(ctx context.Context, ledgerName string, operations ...c
 	tx, isChecked, err := s.signChecked(ctx, ledger, key)
 	if err != nil {
 		return nil, err
+	}
+	if s.dryRun {
+		return nil, s.p.preview(ctx, ledger, tx)
 	}
 	if s.signOnly {
 		return nil, s.p.printSigned(ledger.Name(), tx, isChecked)
@@ -124,23 +127,29 @@ func (s *sending) completeDraft(operations []chain.Operation) error {
 // offlineAfter is how long --sign-only waits for a node to tell it the fee.
 const offlineAfter = 2 * time.Second
 
-func (s *sending) sign(ctx context.Context, ledger *client.Ledger, key chain.PrivateKey) (*chain.Tx, error) {
+func (s *sending) sign(ctx context.Context, ledger *client.Ledger, key signingKey) (*chain.Tx, error) {
 	switch {
 	case s.command.Flags().Changed("max-fee"):
-		return client.Sign(ledger.Domain(), key, s.draft)
 	case !s.signOnly:
-		return ledger.Sign(ctx, key, s.draft)
+		return ledger.Sign(ctx, key.signer, s.draft)
+	default:
+		s.draft.MaxFee = s.likelyFee(ctx, ledger)
 	}
+	if s.dryRun {
+		return client.Unsigned(ledger.Domain(), key.public, s.draft)
+	}
+	return client.SignWith(ctx, ledger.Domain(), key.signer, s.draft)
+}
+
+func (s *sending) likelyFee(ctx context.Context, ledger *client.Ledger) uint64 {
 	brief, cancel := context.WithTimeout(ctx, offlineAfter)
 	defer cancel()
 	if status, err := ledger.Status(brief); err == nil {
-		s.draft.MaxFee = status.MaxFee(s.draft.Operations)
-	} else {
-		// Any guess could be too low by the time that it is sent. Only a quorum's vote can raise a fee.
-		s.draft.MaxFee = chain.MaxAmount
-		s.p.Progress("No node told the fee, so this transaction accepts whatever %s charges when it is sent. --max-fee sets a limit.", ledger.Name())
+		return status.MaxFee(s.draft.Operations)
 	}
-	return client.Sign(ledger.Domain(), key, s.draft)
+	// Any guess could be too low by the time that it is sent. Only a quorum's vote can raise a fee.
+	s.p.Progress("No node told the fee, so this transaction accepts whatever %s charges when it is sent. --max-fee sets a limit.", ledger.Name())
+	return chain.MaxAmount
 }
 
 // slowAfter is when a person who waits for a receipt is told the id to look up later.

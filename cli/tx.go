@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,7 +20,7 @@ import (
 )
 
 func (p *program) txCommand() *cobra.Command {
-	return console.Group("tx", "Look up a transaction, or send any", p.txShowCommand(), p.txSendCommand(), p.txCallCommand())
+	return console.Group("tx", "Look up a transaction, or send any", p.txShowCommand(), p.txInspectCommand(), p.txSendCommand(), p.txCallCommand())
 }
 
 // A signedTx is what --sign-only prints. The fields before Bytes repeat what it holds, for a reader.
@@ -51,6 +52,42 @@ func (s *signedTx) parse(network chain.Hash) (*chain.Tx, error) {
 	return tx, nil
 }
 
+// A signedFile is a signedTx that has been checked, with the ledger that it is for.
+type signedFile struct {
+	signedTx
+	tx     *chain.Tx
+	ledger *client.Ledger
+}
+
+// openSigned refuses a file for any other ledger than the one expected, if that is named.
+func (p *program) openSigned(ctx context.Context, path, expected string) (*signedFile, error) {
+	text, err := p.readDocument(path)
+	if err != nil {
+		return nil, err
+	}
+	signed, err := decodeExactly[signedTx](text)
+	if err != nil || len(signed.Bytes) == 0 {
+		return nil, fmt.Errorf("%s is not a signed transaction (%w); a command writes one with --sign-only, and without that it sends its transaction itself", path, cmp.Or(err, errors.New("it holds none")))
+	}
+	c, err := p.Connect()
+	if err != nil {
+		return nil, err
+	}
+	tx, err := signed.parse(c.Provider().Domain().Network)
+	if err != nil {
+		return nil, fmt.Errorf("%s cannot be sent: %w; send the file as it was written, from a home of its network", path, err)
+	}
+	// The signed id counts, since the name may have passed to another ledger.
+	ledger, err := p.ledger(ctx, cmp.Or(expected, byID(tx.Ledger)))
+	if err != nil {
+		return nil, err
+	}
+	if tx.Ledger != ledger.Domain().Ledger || ledger.Name() != signed.Ledger {
+		return nil, fmt.Errorf("%s was signed for another ledger than %s, that with id %d; send it there, with --ledger %[3]d, which also tells whether it was saved", path, cmp.Or(expected, signed.Ledger), tx.Ledger)
+	}
+	return &signedFile{*signed, tx, ledger}, nil
+}
+
 func (p *program) txSendCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "send FILE",
@@ -63,35 +100,23 @@ If it was signed with --expires-at and is not valid yet, this waits until it is.
 		Args: console.Arguments("FILE"),
 	}
 	expected := command.Flags().String("ledger", "", "refuse a transaction that is not for the ledger of this `name` or id")
+	dryRun := command.Flags().Bool("dry-run", false, dryRunUsage)
 	command.RunE = func(command *cobra.Command, args []string) error {
-		text, err := p.readDocument(args[0])
+		file, err := p.openSigned(command.Context(), args[0], *expected)
 		if err != nil {
 			return err
 		}
-		signed, err := decodeExactly[signedTx](text)
-		if err != nil || len(signed.Bytes) == 0 {
-			return fmt.Errorf("%s is not a signed transaction (%w); a command writes one with --sign-only, and without that it sends its transaction itself", args[0], cmp.Or(err, errors.New("it holds none")))
-		}
-		c, err := p.Connect()
-		if err != nil {
-			return err
-		}
-		tx, err := signed.parse(c.Provider().Domain().Network)
-		if err != nil {
-			return fmt.Errorf("%s cannot be sent: %w; send the file as it was written, from a home of its network", args[0], err)
-		}
-		// The signed id counts, since the name may have passed to another ledger.
-		ledger, err := p.ledger(command.Context(), cmp.Or(*expected, byID(tx.Ledger)))
-		if err != nil {
-			return err
-		}
-		if tx.Ledger != ledger.Domain().Ledger || ledger.Name() != signed.Ledger {
-			return fmt.Errorf("%s was signed for another ledger than %s, that with id %d; send it there, with --ledger %[3]d, which also tells whether it was saved", args[0], cmp.Or(*expected, signed.Ledger), tx.Ledger)
-		}
-		if signed.Unchecked {
+		ledger, tx := file.ledger, file.tx
+		if file.Unchecked {
 			if err := p.checkBuiltIn(command.Context(), ledger, tx.Operations...); err != nil {
 				return fmt.Errorf("%s is not sent: %w; if it was sent before, look it up with `harbor tx show`", args[0], err)
 			}
+		}
+		if *dryRun {
+			if ledger.Holds(command.Context(), tx.ID) {
+				return fmt.Errorf("transaction %v is saved already, so sending it again would change nothing; see `harbor tx show`", tx.ID)
+			}
+			return p.preview(command.Context(), ledger, tx)
 		}
 		receipt, err := p.transact(command.Context(), ledger, tx)
 		_, undecided := errors.AsType[*client.Undecided](err)

@@ -37,8 +37,11 @@ func (p *program) changing(command *cobra.Command, run func(context.Context, *va
 func (p *program) newChange(command *cobra.Command, run func(context.Context, *validatorChange) error) *validatorChange {
 	c := &validatorChange{program: p, sender: p.operating(command)}
 	command.Flags().StringVar(&c.recordPath, "record", "", "act on the validator's public record in this `file`, away from its host")
-	command.Args = cobra.MaximumNArgs(1)
+	command.Args, command.Flag("dry-run").Hidden = cobra.MaximumNArgs(1), true
 	command.RunE = func(command *cobra.Command, args []string) error {
+		if c.sender.dryRun {
+			return errors.New("this command may change the validator's host, so it has no --dry-run")
+		}
 		if err := c.locate(args); err != nil {
 			return err
 		}

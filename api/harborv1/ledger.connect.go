@@ -51,6 +51,8 @@ const (
 	// LedgerServiceGetTransactionProcedure is the fully-qualified name of the LedgerService's
 	// GetTransaction RPC.
 	LedgerServiceGetTransactionProcedure = "/harbor.v1.LedgerService/GetTransaction"
+	// LedgerServiceSimulateProcedure is the fully-qualified name of the LedgerService's Simulate RPC.
+	LedgerServiceSimulateProcedure = "/harbor.v1.LedgerService/Simulate"
 	// LedgerServiceGetStandingProcedure is the fully-qualified name of the LedgerService's GetStanding
 	// RPC.
 	LedgerServiceGetStandingProcedure = "/harbor.v1.LedgerService/GetStanding"
@@ -124,6 +126,8 @@ type LedgerServiceClient interface {
 	Pipeline(context.Context) (*connect.BidiStreamForClientSimple[WatchRequest, Progress], error)
 	// Where one transaction stands.
 	GetTransaction(context.Context, *GetTransactionRequest) (*GetTransactionResponse, error)
+	// What a transaction would do in the next block. It changes nothing, and is not proven.
+	Simulate(context.Context, *SimulateRequest) (*SimulateResponse, error)
 	// Proves which block is the newest, as of a nonce that the caller has just drawn.
 	GetStanding(context.Context, *GetStandingRequest) (*GetStandingResponse, error)
 	// One certified header.
@@ -221,6 +225,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceGetTransactionProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetTransaction")),
+			connect.WithClientOptions(opts...),
+		),
+		simulate: connect.NewClient[SimulateRequest, SimulateResponse](
+			httpClient,
+			baseURL+LedgerServiceSimulateProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("Simulate")),
 			connect.WithClientOptions(opts...),
 		),
 		getStanding: connect.NewClient[GetStandingRequest, GetStandingResponse](
@@ -367,6 +377,7 @@ type ledgerServiceClient struct {
 	watch          *connect.Client[WatchRequest, Progress]
 	pipeline       *connect.Client[WatchRequest, Progress]
 	getTransaction *connect.Client[GetTransactionRequest, GetTransactionResponse]
+	simulate       *connect.Client[SimulateRequest, SimulateResponse]
 	getStanding    *connect.Client[GetStandingRequest, GetStandingResponse]
 	getHeader      *connect.Client[GetHeaderRequest, GetHeaderResponse]
 	streamHeaders  *connect.Client[StreamHeadersRequest, StreamHeadersResponse]
@@ -440,6 +451,15 @@ func (c *ledgerServiceClient) Pipeline(ctx context.Context) (*connect.BidiStream
 // GetTransaction calls harbor.v1.LedgerService.GetTransaction.
 func (c *ledgerServiceClient) GetTransaction(ctx context.Context, req *GetTransactionRequest) (*GetTransactionResponse, error) {
 	response, err := c.getTransaction.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Simulate calls harbor.v1.LedgerService.Simulate.
+func (c *ledgerServiceClient) Simulate(ctx context.Context, req *SimulateRequest) (*SimulateResponse, error) {
+	response, err := c.simulate.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -632,6 +652,8 @@ type LedgerServiceHandler interface {
 	Pipeline(context.Context, *connect.BidiStream[WatchRequest, Progress]) error
 	// Where one transaction stands.
 	GetTransaction(context.Context, *GetTransactionRequest) (*GetTransactionResponse, error)
+	// What a transaction would do in the next block. It changes nothing, and is not proven.
+	Simulate(context.Context, *SimulateRequest) (*SimulateResponse, error)
 	// Proves which block is the newest, as of a nonce that the caller has just drawn.
 	GetStanding(context.Context, *GetStandingRequest) (*GetStandingResponse, error)
 	// One certified header.
@@ -725,6 +747,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceGetTransactionProcedure,
 		svc.GetTransaction,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetTransaction")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceSimulateHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceSimulateProcedure,
+		svc.Simulate,
+		connect.WithSchema(ledgerServiceMethods.ByName("Simulate")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetStandingHandler := connect.NewUnaryHandlerSimple(
@@ -875,6 +903,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServicePipelineHandler.ServeHTTP(w, r)
 		case LedgerServiceGetTransactionProcedure:
 			ledgerServiceGetTransactionHandler.ServeHTTP(w, r)
+		case LedgerServiceSimulateProcedure:
+			ledgerServiceSimulateHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStandingProcedure:
 			ledgerServiceGetStandingHandler.ServeHTTP(w, r)
 		case LedgerServiceGetHeaderProcedure:
@@ -954,6 +984,10 @@ func (UnimplementedLedgerServiceHandler) Pipeline(context.Context, *connect.Bidi
 
 func (UnimplementedLedgerServiceHandler) GetTransaction(context.Context, *GetTransactionRequest) (*GetTransactionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.GetTransaction is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) Simulate(context.Context, *SimulateRequest) (*SimulateResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.Simulate is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetStanding(context.Context, *GetStandingRequest) (*GetStandingResponse, error) {

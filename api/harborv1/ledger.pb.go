@@ -1434,6 +1434,149 @@ func (x *Operation) GetArgumentsJson() string {
 	return ""
 }
 
+type SimulateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No signature is checked. Put zeros in their place, or the node could have the transaction saved.
+	Transaction []byte `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// As in a query.
+	MinHeight     uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SimulateRequest) Reset() {
+	*x = SimulateRequest{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SimulateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SimulateRequest) ProtoMessage() {}
+
+func (x *SimulateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SimulateRequest.ProtoReflect.Descriptor instead.
+func (*SimulateRequest) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SimulateRequest) GetTransaction() []byte {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *SimulateRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+type SimulateResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Either what a block would record, or the code with which nodes would refuse the transaction.
+	Result  *Result `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	Refusal string  `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Explains a failure or a refusal, in at most 1,000 characters.
+	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	// All that would be charged, with the price of state.
+	Fee uint64 `protobuf:"varint,4,opt,name=fee,proto3" json:"fee,omitempty"`
+	// Out of the 4,000 units that one transaction may use.
+	Work uint64 `protobuf:"varint,5,opt,name=work,proto3" json:"work,omitempty"`
+	// The block whose state it ran on.
+	Height        uint64 `protobuf:"varint,6,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SimulateResponse) Reset() {
+	*x = SimulateResponse{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SimulateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SimulateResponse) ProtoMessage() {}
+
+func (x *SimulateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SimulateResponse.ProtoReflect.Descriptor instead.
+func (*SimulateResponse) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SimulateResponse) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *SimulateResponse) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *SimulateResponse) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *SimulateResponse) GetFee() uint64 {
+	if x != nil {
+		return x.Fee
+	}
+	return 0
+}
+
+func (x *SimulateResponse) GetWork() uint64 {
+	if x != nil {
+		return x.Work
+	}
+	return 0
+}
+
+func (x *SimulateResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 type GetStandingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 32 random bytes, in hexadecimal.
@@ -1446,7 +1589,7 @@ type GetStandingRequest struct {
 
 func (x *GetStandingRequest) Reset() {
 	*x = GetStandingRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1601,7 @@ func (x *GetStandingRequest) String() string {
 func (*GetStandingRequest) ProtoMessage() {}
 
 func (x *GetStandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1614,7 @@ func (x *GetStandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingRequest.ProtoReflect.Descriptor instead.
 func (*GetStandingRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStandingRequest) GetNonce() string {
@@ -1501,7 +1644,7 @@ type GetStandingResponse struct {
 
 func (x *GetStandingResponse) Reset() {
 	*x = GetStandingResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1656,7 @@ func (x *GetStandingResponse) String() string {
 func (*GetStandingResponse) ProtoMessage() {}
 
 func (x *GetStandingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1669,7 @@ func (x *GetStandingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingResponse.ProtoReflect.Descriptor instead.
 func (*GetStandingResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStandingResponse) GetBlock() *CertifiedHeader {
@@ -1561,7 +1704,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1716,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1729,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Step) GetBefore() []byte {
@@ -1618,7 +1761,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1773,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1786,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Whereabouts) GetKey() string {
@@ -1695,7 +1838,7 @@ type GetHeaderRequest struct {
 
 func (x *GetHeaderRequest) Reset() {
 	*x = GetHeaderRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1850,7 @@ func (x *GetHeaderRequest) String() string {
 func (*GetHeaderRequest) ProtoMessage() {}
 
 func (x *GetHeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1863,7 @@ func (x *GetHeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeaderRequest.ProtoReflect.Descriptor instead.
 func (*GetHeaderRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetHeaderRequest) GetHeight() uint64 {
@@ -1753,7 +1896,7 @@ type GetHeaderResponse struct {
 
 func (x *GetHeaderResponse) Reset() {
 	*x = GetHeaderResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1908,7 @@ func (x *GetHeaderResponse) String() string {
 func (*GetHeaderResponse) ProtoMessage() {}
 
 func (x *GetHeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1921,7 @@ func (x *GetHeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeaderResponse.ProtoReflect.Descriptor instead.
 func (*GetHeaderResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetHeaderResponse) GetBlock() *CertifiedHeader {
@@ -1798,7 +1941,7 @@ type StreamHeadersRequest struct {
 
 func (x *StreamHeadersRequest) Reset() {
 	*x = StreamHeadersRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1953,7 @@ func (x *StreamHeadersRequest) String() string {
 func (*StreamHeadersRequest) ProtoMessage() {}
 
 func (x *StreamHeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1966,7 @@ func (x *StreamHeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHeadersRequest.ProtoReflect.Descriptor instead.
 func (*StreamHeadersRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StreamHeadersRequest) GetFromHeight() uint64 {
@@ -1842,7 +1985,7 @@ type StreamHeadersResponse struct {
 
 func (x *StreamHeadersResponse) Reset() {
 	*x = StreamHeadersResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1997,7 @@ func (x *StreamHeadersResponse) String() string {
 func (*StreamHeadersResponse) ProtoMessage() {}
 
 func (x *StreamHeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +2010,7 @@ func (x *StreamHeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHeadersResponse.ProtoReflect.Descriptor instead.
 func (*StreamHeadersResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StreamHeadersResponse) GetBlock() *CertifiedHeader {
@@ -1886,7 +2029,7 @@ type GetMilestoneRequest struct {
 
 func (x *GetMilestoneRequest) Reset() {
 	*x = GetMilestoneRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2041,7 @@ func (x *GetMilestoneRequest) String() string {
 func (*GetMilestoneRequest) ProtoMessage() {}
 
 func (x *GetMilestoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2054,7 @@ func (x *GetMilestoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMilestoneRequest.ProtoReflect.Descriptor instead.
 func (*GetMilestoneRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetMilestoneRequest) GetHeight() uint64 {
@@ -1934,7 +2077,7 @@ type GetMilestoneResponse struct {
 
 func (x *GetMilestoneResponse) Reset() {
 	*x = GetMilestoneResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2089,7 @@ func (x *GetMilestoneResponse) String() string {
 func (*GetMilestoneResponse) ProtoMessage() {}
 
 func (x *GetMilestoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2102,7 @@ func (x *GetMilestoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMilestoneResponse.ProtoReflect.Descriptor instead.
 func (*GetMilestoneResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetMilestoneResponse) GetBlock() *CertifiedHeader {
@@ -1987,7 +2130,7 @@ type GetAncestorsRequest struct {
 
 func (x *GetAncestorsRequest) Reset() {
 	*x = GetAncestorsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2142,7 @@ func (x *GetAncestorsRequest) String() string {
 func (*GetAncestorsRequest) ProtoMessage() {}
 
 func (x *GetAncestorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2155,7 @@ func (x *GetAncestorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestorsRequest.ProtoReflect.Descriptor instead.
 func (*GetAncestorsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetAncestorsRequest) GetHeight() uint64 {
@@ -2039,7 +2182,7 @@ type GetAncestorsResponse struct {
 
 func (x *GetAncestorsResponse) Reset() {
 	*x = GetAncestorsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2194,7 @@ func (x *GetAncestorsResponse) String() string {
 func (*GetAncestorsResponse) ProtoMessage() {}
 
 func (x *GetAncestorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2207,7 @@ func (x *GetAncestorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestorsResponse.ProtoReflect.Descriptor instead.
 func (*GetAncestorsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetAncestorsResponse) GetHeaders() [][]byte {
@@ -2092,7 +2235,7 @@ type GetBlocksRequest struct {
 
 func (x *GetBlocksRequest) Reset() {
 	*x = GetBlocksRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2247,7 @@ func (x *GetBlocksRequest) String() string {
 func (*GetBlocksRequest) ProtoMessage() {}
 
 func (x *GetBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2260,7 @@ func (x *GetBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlocksRequest.ProtoReflect.Descriptor instead.
 func (*GetBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetBlocksRequest) GetFromHeight() uint64 {
@@ -2173,7 +2316,7 @@ type GetBlocksResponse struct {
 
 func (x *GetBlocksResponse) Reset() {
 	*x = GetBlocksResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2328,7 @@ func (x *GetBlocksResponse) String() string {
 func (*GetBlocksResponse) ProtoMessage() {}
 
 func (x *GetBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2341,7 @@ func (x *GetBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlocksResponse.ProtoReflect.Descriptor instead.
 func (*GetBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetBlocksResponse) GetBlocks() []*EncodedBlock {
@@ -2230,7 +2373,7 @@ type EncodedBlock struct {
 
 func (x *EncodedBlock) Reset() {
 	*x = EncodedBlock{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2385,7 @@ func (x *EncodedBlock) String() string {
 func (*EncodedBlock) ProtoMessage() {}
 
 func (x *EncodedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2398,7 @@ func (x *EncodedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedBlock.ProtoReflect.Descriptor instead.
 func (*EncodedBlock) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EncodedBlock) GetBlock() *CertifiedHeader {
@@ -2299,7 +2442,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2454,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2467,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -2366,7 +2509,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2521,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2534,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetBlockResponse) GetBlock() *CertifiedHeader {
@@ -2446,7 +2589,7 @@ type GetValidatorsRequest struct {
 
 func (x *GetValidatorsRequest) Reset() {
 	*x = GetValidatorsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2601,7 @@ func (x *GetValidatorsRequest) String() string {
 func (*GetValidatorsRequest) ProtoMessage() {}
 
 func (x *GetValidatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2614,7 @@ func (x *GetValidatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValidatorsRequest.ProtoReflect.Descriptor instead.
 func (*GetValidatorsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetValidatorsRequest) GetHeight() uint64 {
@@ -2492,7 +2635,7 @@ type GetValidatorsResponse struct {
 
 func (x *GetValidatorsResponse) Reset() {
 	*x = GetValidatorsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2647,7 @@ func (x *GetValidatorsResponse) String() string {
 func (*GetValidatorsResponse) ProtoMessage() {}
 
 func (x *GetValidatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2660,7 @@ func (x *GetValidatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValidatorsResponse.ProtoReflect.Descriptor instead.
 func (*GetValidatorsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetValidatorsResponse) GetHeight() uint64 {
@@ -2544,7 +2687,7 @@ type GetAttendanceRequest struct {
 
 func (x *GetAttendanceRequest) Reset() {
 	*x = GetAttendanceRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2699,7 @@ func (x *GetAttendanceRequest) String() string {
 func (*GetAttendanceRequest) ProtoMessage() {}
 
 func (x *GetAttendanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2712,7 @@ func (x *GetAttendanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttendanceRequest.ProtoReflect.Descriptor instead.
 func (*GetAttendanceRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetAttendanceRequest) GetCount() uint32 {
@@ -2591,7 +2734,7 @@ type GetAttendanceResponse struct {
 
 func (x *GetAttendanceResponse) Reset() {
 	*x = GetAttendanceResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2746,7 @@ func (x *GetAttendanceResponse) String() string {
 func (*GetAttendanceResponse) ProtoMessage() {}
 
 func (x *GetAttendanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2759,7 @@ func (x *GetAttendanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttendanceResponse.ProtoReflect.Descriptor instead.
 func (*GetAttendanceResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetAttendanceResponse) GetFromHeight() uint64 {
@@ -2654,7 +2797,7 @@ type Attendance struct {
 
 func (x *Attendance) Reset() {
 	*x = Attendance{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2809,7 @@ func (x *Attendance) String() string {
 func (*Attendance) ProtoMessage() {}
 
 func (x *Attendance) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2822,7 @@ func (x *Attendance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attendance.ProtoReflect.Descriptor instead.
 func (*Attendance) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Attendance) GetName() string {
@@ -2726,7 +2869,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2881,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2894,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *QueryRequest) GetName() string {
@@ -2809,7 +2952,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2964,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +2977,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *QueryResponse) GetAnswerJson() string {
@@ -2917,7 +3060,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3072,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3085,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Cursor) GetHeight() uint64 {
@@ -2986,7 +3129,7 @@ type StreamEventsRequest struct {
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3141,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3154,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StreamEventsRequest) GetAfter() *Cursor {
@@ -3046,7 +3189,7 @@ type StreamEventsResponse struct {
 
 func (x *StreamEventsResponse) Reset() {
 	*x = StreamEventsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3201,7 @@ func (x *StreamEventsResponse) String() string {
 func (*StreamEventsResponse) ProtoMessage() {}
 
 func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3214,7 @@ func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsResponse.ProtoReflect.Descriptor instead.
 func (*StreamEventsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StreamEventsResponse) GetEvents() []*PlacedEvent {
@@ -3104,7 +3247,7 @@ type PlacedEvent struct {
 
 func (x *PlacedEvent) Reset() {
 	*x = PlacedEvent{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3116,7 +3259,7 @@ func (x *PlacedEvent) String() string {
 func (*PlacedEvent) ProtoMessage() {}
 
 func (x *PlacedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3129,7 +3272,7 @@ func (x *PlacedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacedEvent.ProtoReflect.Descriptor instead.
 func (*PlacedEvent) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PlacedEvent) GetCursor() *Cursor {
@@ -3179,7 +3322,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3334,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3347,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetHistoryRequest) GetAccount() string {
@@ -3243,7 +3386,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3255,7 +3398,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3268,7 +3411,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetHistoryResponse) GetOpeningBalance() uint64 {
@@ -3311,7 +3454,7 @@ type HistoryBlock struct {
 
 func (x *HistoryBlock) Reset() {
 	*x = HistoryBlock{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3466,7 @@ func (x *HistoryBlock) String() string {
 func (*HistoryBlock) ProtoMessage() {}
 
 func (x *HistoryBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3479,7 @@ func (x *HistoryBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBlock.ProtoReflect.Descriptor instead.
 func (*HistoryBlock) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HistoryBlock) GetResults() *Receipts {
@@ -3365,7 +3508,7 @@ type GetLogRequest struct {
 
 func (x *GetLogRequest) Reset() {
 	*x = GetLogRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3520,7 @@ func (x *GetLogRequest) String() string {
 func (*GetLogRequest) ProtoMessage() {}
 
 func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3533,7 @@ func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogRequest.ProtoReflect.Descriptor instead.
 func (*GetLogRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetLogRequest) GetAfter() uint64 {
@@ -3422,7 +3565,7 @@ type GetLogResponse struct {
 
 func (x *GetLogResponse) Reset() {
 	*x = GetLogResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3577,7 @@ func (x *GetLogResponse) String() string {
 func (*GetLogResponse) ProtoMessage() {}
 
 func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3590,7 @@ func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogResponse.ProtoReflect.Descriptor instead.
 func (*GetLogResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetLogResponse) GetBefore() *LogEnd {
@@ -3491,7 +3634,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3503,7 +3646,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3516,7 +3659,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetTransfersRequest) GetToLedgerId() uint32 {
@@ -3555,7 +3698,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3710,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3723,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetTransfersResponse) GetSent() uint64 {
@@ -3622,7 +3765,7 @@ type GetInboxRequest struct {
 
 func (x *GetInboxRequest) Reset() {
 	*x = GetInboxRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +3777,7 @@ func (x *GetInboxRequest) String() string {
 func (*GetInboxRequest) ProtoMessage() {}
 
 func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3790,7 @@ func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxRequest.ProtoReflect.Descriptor instead.
 func (*GetInboxRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetInboxRequest) GetFromLedgerId() uint32 {
@@ -3693,7 +3836,7 @@ type GetInboxResponse struct {
 
 func (x *GetInboxResponse) Reset() {
 	*x = GetInboxResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +3848,7 @@ func (x *GetInboxResponse) String() string {
 func (*GetInboxResponse) ProtoMessage() {}
 
 func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3718,7 +3861,7 @@ func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxResponse.ProtoReflect.Descriptor instead.
 func (*GetInboxResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetInboxResponse) GetHeight() uint64 {
@@ -3822,7 +3965,7 @@ type DeliverRequest struct {
 
 func (x *DeliverRequest) Reset() {
 	*x = DeliverRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +3977,7 @@ func (x *DeliverRequest) String() string {
 func (*DeliverRequest) ProtoMessage() {}
 
 func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3847,7 +3990,7 @@ func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
 func (*DeliverRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DeliverRequest) GetDelivery() []byte {
@@ -3867,7 +4010,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3879,7 +4022,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3892,7 +4035,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DeliverResponse) GetRedundant() bool {
@@ -3916,7 +4059,7 @@ type WaitTurnRequest struct {
 
 func (x *WaitTurnRequest) Reset() {
 	*x = WaitTurnRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4071,7 @@ func (x *WaitTurnRequest) String() string {
 func (*WaitTurnRequest) ProtoMessage() {}
 
 func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4084,7 @@ func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnRequest.ProtoReflect.Descriptor instead.
 func (*WaitTurnRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *WaitTurnRequest) GetServedHeight() uint64 {
@@ -3982,7 +4125,7 @@ type WaitTurnResponse struct {
 
 func (x *WaitTurnResponse) Reset() {
 	*x = WaitTurnResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3994,7 +4137,7 @@ func (x *WaitTurnResponse) String() string {
 func (*WaitTurnResponse) ProtoMessage() {}
 
 func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4007,7 +4150,7 @@ func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnResponse.ProtoReflect.Descriptor instead.
 func (*WaitTurnResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *WaitTurnResponse) GetWanted() bool {
@@ -4057,7 +4200,7 @@ type PutFirstStateRequest struct {
 
 func (x *PutFirstStateRequest) Reset() {
 	*x = PutFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4069,7 +4212,7 @@ func (x *PutFirstStateRequest) String() string {
 func (*PutFirstStateRequest) ProtoMessage() {}
 
 func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4082,7 +4225,7 @@ func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*PutFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *PutFirstStateRequest) GetRoot() string {
@@ -4107,7 +4250,7 @@ type PutFirstStateResponse struct {
 
 func (x *PutFirstStateResponse) Reset() {
 	*x = PutFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[60]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4119,7 +4262,7 @@ func (x *PutFirstStateResponse) String() string {
 func (*PutFirstStateResponse) ProtoMessage() {}
 
 func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[60]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4132,7 +4275,7 @@ func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*PutFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 type GetFirstStateRequest struct {
@@ -4144,7 +4287,7 @@ type GetFirstStateRequest struct {
 
 func (x *GetFirstStateRequest) Reset() {
 	*x = GetFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[61]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4156,7 +4299,7 @@ func (x *GetFirstStateRequest) String() string {
 func (*GetFirstStateRequest) ProtoMessage() {}
 
 func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[61]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4169,7 +4312,7 @@ func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*GetFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetFirstStateRequest) GetRoot() string {
@@ -4189,7 +4332,7 @@ type GetFirstStateResponse struct {
 
 func (x *GetFirstStateResponse) Reset() {
 	*x = GetFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[62]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4201,7 +4344,7 @@ func (x *GetFirstStateResponse) String() string {
 func (*GetFirstStateResponse) ProtoMessage() {}
 
 func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[62]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4214,7 +4357,7 @@ func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*GetFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetFirstStateResponse) GetData() []byte {
@@ -4236,7 +4379,7 @@ type PutModuleRequest struct {
 
 func (x *PutModuleRequest) Reset() {
 	*x = PutModuleRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[63]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4248,7 +4391,7 @@ func (x *PutModuleRequest) String() string {
 func (*PutModuleRequest) ProtoMessage() {}
 
 func (x *PutModuleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[63]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4261,7 +4404,7 @@ func (x *PutModuleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutModuleRequest.ProtoReflect.Descriptor instead.
 func (*PutModuleRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PutModuleRequest) GetSha256() string {
@@ -4286,7 +4429,7 @@ type PutModuleResponse struct {
 
 func (x *PutModuleResponse) Reset() {
 	*x = PutModuleResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[64]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4298,7 +4441,7 @@ func (x *PutModuleResponse) String() string {
 func (*PutModuleResponse) ProtoMessage() {}
 
 func (x *PutModuleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[64]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4311,7 +4454,7 @@ func (x *PutModuleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutModuleResponse.ProtoReflect.Descriptor instead.
 func (*PutModuleResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 type GetModuleRequest struct {
@@ -4323,7 +4466,7 @@ type GetModuleRequest struct {
 
 func (x *GetModuleRequest) Reset() {
 	*x = GetModuleRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[65]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4335,7 +4478,7 @@ func (x *GetModuleRequest) String() string {
 func (*GetModuleRequest) ProtoMessage() {}
 
 func (x *GetModuleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[65]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4348,7 +4491,7 @@ func (x *GetModuleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModuleRequest.ProtoReflect.Descriptor instead.
 func (*GetModuleRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetModuleRequest) GetSha256() string {
@@ -4368,7 +4511,7 @@ type GetModuleResponse struct {
 
 func (x *GetModuleResponse) Reset() {
 	*x = GetModuleResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[66]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4380,7 +4523,7 @@ func (x *GetModuleResponse) String() string {
 func (*GetModuleResponse) ProtoMessage() {}
 
 func (x *GetModuleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[66]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4393,7 +4536,7 @@ func (x *GetModuleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModuleResponse.ProtoReflect.Descriptor instead.
 func (*GetModuleResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetModuleResponse) GetData() []byte {
@@ -4414,7 +4557,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[67]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4426,7 +4569,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[67]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4439,7 +4582,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ExportRequest) GetMinHeight() uint64 {
@@ -4461,7 +4604,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[68]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4473,7 +4616,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[68]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4486,7 +4629,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ExportResponse) GetBlock() *CertifiedHeader {
@@ -4625,7 +4768,18 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x03raw\x18\b \x01(\fR\x03raw\"F\n" +
 	"\tOperation\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12%\n" +
-	"\x0earguments_json\x18\x02 \x01(\tR\rargumentsJson\"C\n" +
+	"\x0earguments_json\x18\x02 \x01(\tR\rargumentsJson\"R\n" +
+	"\x0fSimulateRequest\x12 \n" +
+	"\vtransaction\x18\x01 \x01(\fR\vtransaction\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\"\xaf\x01\n" +
+	"\x10SimulateResponse\x12)\n" +
+	"\x06result\x18\x01 \x01(\v2\x11.harbor.v1.ResultR\x06result\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12\x10\n" +
+	"\x03fee\x18\x04 \x01(\x04R\x03fee\x12\x12\n" +
+	"\x04work\x18\x05 \x01(\x04R\x04work\x12\x16\n" +
+	"\x06height\x18\x06 \x01(\x04R\x06height\"C\n" +
 	"\x12GetStandingRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\tR\x05nonce\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xa8\x01\n" +
@@ -4838,7 +4992,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"min_height\x18\x01 \x01(\x04R\tminHeight\"V\n" +
 	"\x0eExportResponse\x120\n" +
 	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data2\xfa\x10\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data2\xbf\x11\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetStatus\x12\x1b.harbor.v1.GetStatusRequest\x1a\x1c.harbor.v1.GetStatusResponse\x12I\n" +
 	"\n" +
@@ -4847,7 +5001,8 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x06Submit\x12\x18.harbor.v1.SubmitRequest\x1a\x13.harbor.v1.Progress\x127\n" +
 	"\x05Watch\x12\x17.harbor.v1.WatchRequest\x1a\x13.harbor.v1.Progress0\x01\x12<\n" +
 	"\bPipeline\x12\x17.harbor.v1.WatchRequest\x1a\x13.harbor.v1.Progress(\x010\x01\x12U\n" +
-	"\x0eGetTransaction\x12 .harbor.v1.GetTransactionRequest\x1a!.harbor.v1.GetTransactionResponse\x12L\n" +
+	"\x0eGetTransaction\x12 .harbor.v1.GetTransactionRequest\x1a!.harbor.v1.GetTransactionResponse\x12C\n" +
+	"\bSimulate\x12\x1a.harbor.v1.SimulateRequest\x1a\x1b.harbor.v1.SimulateResponse\x12L\n" +
 	"\vGetStanding\x12\x1d.harbor.v1.GetStandingRequest\x1a\x1e.harbor.v1.GetStandingResponse\x12F\n" +
 	"\tGetHeader\x12\x1b.harbor.v1.GetHeaderRequest\x1a\x1c.harbor.v1.GetHeaderResponse\x12T\n" +
 	"\rStreamHeaders\x12\x1f.harbor.v1.StreamHeadersRequest\x1a .harbor.v1.StreamHeadersResponse0\x01\x12O\n" +
@@ -4884,7 +5039,7 @@ func file_harbor_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_harbor_v1_ledger_proto_rawDescData
 }
 
-var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),       // 0: harbor.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 1: harbor.v1.GetStatusResponse
@@ -4904,176 +5059,181 @@ var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*GetTransactionResponse)(nil), // 15: harbor.v1.GetTransactionResponse
 	(*Transaction)(nil),            // 16: harbor.v1.Transaction
 	(*Operation)(nil),              // 17: harbor.v1.Operation
-	(*GetStandingRequest)(nil),     // 18: harbor.v1.GetStandingRequest
-	(*GetStandingResponse)(nil),    // 19: harbor.v1.GetStandingResponse
-	(*Step)(nil),                   // 20: harbor.v1.Step
-	(*Whereabouts)(nil),            // 21: harbor.v1.Whereabouts
-	(*GetHeaderRequest)(nil),       // 22: harbor.v1.GetHeaderRequest
-	(*GetHeaderResponse)(nil),      // 23: harbor.v1.GetHeaderResponse
-	(*StreamHeadersRequest)(nil),   // 24: harbor.v1.StreamHeadersRequest
-	(*StreamHeadersResponse)(nil),  // 25: harbor.v1.StreamHeadersResponse
-	(*GetMilestoneRequest)(nil),    // 26: harbor.v1.GetMilestoneRequest
-	(*GetMilestoneResponse)(nil),   // 27: harbor.v1.GetMilestoneResponse
-	(*GetAncestorsRequest)(nil),    // 28: harbor.v1.GetAncestorsRequest
-	(*GetAncestorsResponse)(nil),   // 29: harbor.v1.GetAncestorsResponse
-	(*GetBlocksRequest)(nil),       // 30: harbor.v1.GetBlocksRequest
-	(*GetBlocksResponse)(nil),      // 31: harbor.v1.GetBlocksResponse
-	(*EncodedBlock)(nil),           // 32: harbor.v1.EncodedBlock
-	(*GetBlockRequest)(nil),        // 33: harbor.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),       // 34: harbor.v1.GetBlockResponse
-	(*GetValidatorsRequest)(nil),   // 35: harbor.v1.GetValidatorsRequest
-	(*GetValidatorsResponse)(nil),  // 36: harbor.v1.GetValidatorsResponse
-	(*GetAttendanceRequest)(nil),   // 37: harbor.v1.GetAttendanceRequest
-	(*GetAttendanceResponse)(nil),  // 38: harbor.v1.GetAttendanceResponse
-	(*Attendance)(nil),             // 39: harbor.v1.Attendance
-	(*QueryRequest)(nil),           // 40: harbor.v1.QueryRequest
-	(*QueryResponse)(nil),          // 41: harbor.v1.QueryResponse
-	(*Cursor)(nil),                 // 42: harbor.v1.Cursor
-	(*StreamEventsRequest)(nil),    // 43: harbor.v1.StreamEventsRequest
-	(*StreamEventsResponse)(nil),   // 44: harbor.v1.StreamEventsResponse
-	(*PlacedEvent)(nil),            // 45: harbor.v1.PlacedEvent
-	(*GetHistoryRequest)(nil),      // 46: harbor.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),     // 47: harbor.v1.GetHistoryResponse
-	(*HistoryBlock)(nil),           // 48: harbor.v1.HistoryBlock
-	(*GetLogRequest)(nil),          // 49: harbor.v1.GetLogRequest
-	(*GetLogResponse)(nil),         // 50: harbor.v1.GetLogResponse
-	(*GetTransfersRequest)(nil),    // 51: harbor.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 52: harbor.v1.GetTransfersResponse
-	(*GetInboxRequest)(nil),        // 53: harbor.v1.GetInboxRequest
-	(*GetInboxResponse)(nil),       // 54: harbor.v1.GetInboxResponse
-	(*DeliverRequest)(nil),         // 55: harbor.v1.DeliverRequest
-	(*DeliverResponse)(nil),        // 56: harbor.v1.DeliverResponse
-	(*WaitTurnRequest)(nil),        // 57: harbor.v1.WaitTurnRequest
-	(*WaitTurnResponse)(nil),       // 58: harbor.v1.WaitTurnResponse
-	(*PutFirstStateRequest)(nil),   // 59: harbor.v1.PutFirstStateRequest
-	(*PutFirstStateResponse)(nil),  // 60: harbor.v1.PutFirstStateResponse
-	(*GetFirstStateRequest)(nil),   // 61: harbor.v1.GetFirstStateRequest
-	(*GetFirstStateResponse)(nil),  // 62: harbor.v1.GetFirstStateResponse
-	(*PutModuleRequest)(nil),       // 63: harbor.v1.PutModuleRequest
-	(*PutModuleResponse)(nil),      // 64: harbor.v1.PutModuleResponse
-	(*GetModuleRequest)(nil),       // 65: harbor.v1.GetModuleRequest
-	(*GetModuleResponse)(nil),      // 66: harbor.v1.GetModuleResponse
-	(*ExportRequest)(nil),          // 67: harbor.v1.ExportRequest
-	(*ExportResponse)(nil),         // 68: harbor.v1.ExportResponse
-	(*Terms)(nil),                  // 69: harbor.v1.Terms
-	(*Settings)(nil),               // 70: harbor.v1.Settings
-	(*Genesis)(nil),                // 71: harbor.v1.Genesis
-	(*CertifiedHeader)(nil),        // 72: harbor.v1.CertifiedHeader
-	(*ProvenResult)(nil),           // 73: harbor.v1.ProvenResult
-	(*Validator)(nil),              // 74: harbor.v1.Validator
-	(*Result)(nil),                 // 75: harbor.v1.Result
-	(*Event)(nil),                  // 76: harbor.v1.Event
-	(*Certificate)(nil),            // 77: harbor.v1.Certificate
-	(*LogEnd)(nil),                 // 78: harbor.v1.LogEnd
+	(*SimulateRequest)(nil),        // 18: harbor.v1.SimulateRequest
+	(*SimulateResponse)(nil),       // 19: harbor.v1.SimulateResponse
+	(*GetStandingRequest)(nil),     // 20: harbor.v1.GetStandingRequest
+	(*GetStandingResponse)(nil),    // 21: harbor.v1.GetStandingResponse
+	(*Step)(nil),                   // 22: harbor.v1.Step
+	(*Whereabouts)(nil),            // 23: harbor.v1.Whereabouts
+	(*GetHeaderRequest)(nil),       // 24: harbor.v1.GetHeaderRequest
+	(*GetHeaderResponse)(nil),      // 25: harbor.v1.GetHeaderResponse
+	(*StreamHeadersRequest)(nil),   // 26: harbor.v1.StreamHeadersRequest
+	(*StreamHeadersResponse)(nil),  // 27: harbor.v1.StreamHeadersResponse
+	(*GetMilestoneRequest)(nil),    // 28: harbor.v1.GetMilestoneRequest
+	(*GetMilestoneResponse)(nil),   // 29: harbor.v1.GetMilestoneResponse
+	(*GetAncestorsRequest)(nil),    // 30: harbor.v1.GetAncestorsRequest
+	(*GetAncestorsResponse)(nil),   // 31: harbor.v1.GetAncestorsResponse
+	(*GetBlocksRequest)(nil),       // 32: harbor.v1.GetBlocksRequest
+	(*GetBlocksResponse)(nil),      // 33: harbor.v1.GetBlocksResponse
+	(*EncodedBlock)(nil),           // 34: harbor.v1.EncodedBlock
+	(*GetBlockRequest)(nil),        // 35: harbor.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),       // 36: harbor.v1.GetBlockResponse
+	(*GetValidatorsRequest)(nil),   // 37: harbor.v1.GetValidatorsRequest
+	(*GetValidatorsResponse)(nil),  // 38: harbor.v1.GetValidatorsResponse
+	(*GetAttendanceRequest)(nil),   // 39: harbor.v1.GetAttendanceRequest
+	(*GetAttendanceResponse)(nil),  // 40: harbor.v1.GetAttendanceResponse
+	(*Attendance)(nil),             // 41: harbor.v1.Attendance
+	(*QueryRequest)(nil),           // 42: harbor.v1.QueryRequest
+	(*QueryResponse)(nil),          // 43: harbor.v1.QueryResponse
+	(*Cursor)(nil),                 // 44: harbor.v1.Cursor
+	(*StreamEventsRequest)(nil),    // 45: harbor.v1.StreamEventsRequest
+	(*StreamEventsResponse)(nil),   // 46: harbor.v1.StreamEventsResponse
+	(*PlacedEvent)(nil),            // 47: harbor.v1.PlacedEvent
+	(*GetHistoryRequest)(nil),      // 48: harbor.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),     // 49: harbor.v1.GetHistoryResponse
+	(*HistoryBlock)(nil),           // 50: harbor.v1.HistoryBlock
+	(*GetLogRequest)(nil),          // 51: harbor.v1.GetLogRequest
+	(*GetLogResponse)(nil),         // 52: harbor.v1.GetLogResponse
+	(*GetTransfersRequest)(nil),    // 53: harbor.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 54: harbor.v1.GetTransfersResponse
+	(*GetInboxRequest)(nil),        // 55: harbor.v1.GetInboxRequest
+	(*GetInboxResponse)(nil),       // 56: harbor.v1.GetInboxResponse
+	(*DeliverRequest)(nil),         // 57: harbor.v1.DeliverRequest
+	(*DeliverResponse)(nil),        // 58: harbor.v1.DeliverResponse
+	(*WaitTurnRequest)(nil),        // 59: harbor.v1.WaitTurnRequest
+	(*WaitTurnResponse)(nil),       // 60: harbor.v1.WaitTurnResponse
+	(*PutFirstStateRequest)(nil),   // 61: harbor.v1.PutFirstStateRequest
+	(*PutFirstStateResponse)(nil),  // 62: harbor.v1.PutFirstStateResponse
+	(*GetFirstStateRequest)(nil),   // 63: harbor.v1.GetFirstStateRequest
+	(*GetFirstStateResponse)(nil),  // 64: harbor.v1.GetFirstStateResponse
+	(*PutModuleRequest)(nil),       // 65: harbor.v1.PutModuleRequest
+	(*PutModuleResponse)(nil),      // 66: harbor.v1.PutModuleResponse
+	(*GetModuleRequest)(nil),       // 67: harbor.v1.GetModuleRequest
+	(*GetModuleResponse)(nil),      // 68: harbor.v1.GetModuleResponse
+	(*ExportRequest)(nil),          // 69: harbor.v1.ExportRequest
+	(*ExportResponse)(nil),         // 70: harbor.v1.ExportResponse
+	(*Terms)(nil),                  // 71: harbor.v1.Terms
+	(*Settings)(nil),               // 72: harbor.v1.Settings
+	(*Genesis)(nil),                // 73: harbor.v1.Genesis
+	(*CertifiedHeader)(nil),        // 74: harbor.v1.CertifiedHeader
+	(*ProvenResult)(nil),           // 75: harbor.v1.ProvenResult
+	(*Result)(nil),                 // 76: harbor.v1.Result
+	(*Validator)(nil),              // 77: harbor.v1.Validator
+	(*Event)(nil),                  // 78: harbor.v1.Event
+	(*Certificate)(nil),            // 79: harbor.v1.Certificate
+	(*LogEnd)(nil),                 // 80: harbor.v1.LogEnd
 }
 var file_harbor_v1_ledger_proto_depIdxs = []int32{
-	69, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
-	70, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
+	71, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
+	72, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
 	2,  // 2: harbor.v1.GetStatusResponse.node:type_name -> harbor.v1.NodeStatus
 	3,  // 3: harbor.v1.NodeStatus.closings:type_name -> harbor.v1.Closing
 	6,  // 4: harbor.v1.GetApplicationResponse.endorsements:type_name -> harbor.v1.Endorsement
-	71, // 5: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
+	73, // 5: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
 	12, // 6: harbor.v1.Progress.refusals:type_name -> harbor.v1.Refusal
 	13, // 7: harbor.v1.Progress.receipts:type_name -> harbor.v1.Receipts
-	72, // 8: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
-	73, // 9: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
+	74, // 8: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
+	75, // 9: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
 	16, // 10: harbor.v1.GetTransactionResponse.transaction:type_name -> harbor.v1.Transaction
-	73, // 11: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
-	72, // 12: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
+	75, // 11: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
+	74, // 12: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
 	17, // 13: harbor.v1.Transaction.operations:type_name -> harbor.v1.Operation
-	72, // 14: harbor.v1.GetStandingResponse.block:type_name -> harbor.v1.CertifiedHeader
-	20, // 15: harbor.v1.GetStandingResponse.trail:type_name -> harbor.v1.Step
-	21, // 16: harbor.v1.GetStandingResponse.whereabouts:type_name -> harbor.v1.Whereabouts
-	72, // 17: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
-	72, // 18: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
-	72, // 19: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
-	32, // 20: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
-	72, // 21: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
-	74, // 22: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
-	72, // 23: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
-	16, // 24: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
-	75, // 25: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
-	76, // 26: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
-	77, // 27: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
-	74, // 28: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
-	39, // 29: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
-	72, // 30: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
-	42, // 31: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
-	45, // 32: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
-	42, // 33: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
-	42, // 34: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
-	76, // 35: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
-	48, // 36: harbor.v1.GetHistoryResponse.blocks:type_name -> harbor.v1.HistoryBlock
-	13, // 37: harbor.v1.HistoryBlock.results:type_name -> harbor.v1.Receipts
-	78, // 38: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
-	78, // 39: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
-	78, // 40: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
-	74, // 41: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
-	70, // 42: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
-	72, // 43: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
-	0,  // 44: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
-	7,  // 45: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
-	4,  // 46: harbor.v1.LedgerService.GetApplication:input_type -> harbor.v1.GetApplicationRequest
-	9,  // 47: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
-	10, // 48: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
-	10, // 49: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
-	14, // 50: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
-	18, // 51: harbor.v1.LedgerService.GetStanding:input_type -> harbor.v1.GetStandingRequest
-	22, // 52: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
-	24, // 53: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
-	26, // 54: harbor.v1.LedgerService.GetMilestone:input_type -> harbor.v1.GetMilestoneRequest
-	28, // 55: harbor.v1.LedgerService.GetAncestors:input_type -> harbor.v1.GetAncestorsRequest
-	30, // 56: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
-	33, // 57: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
-	35, // 58: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
-	37, // 59: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
-	40, // 60: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
-	43, // 61: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
-	46, // 62: harbor.v1.LedgerService.GetHistory:input_type -> harbor.v1.GetHistoryRequest
-	49, // 63: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
-	51, // 64: harbor.v1.LedgerService.GetTransfers:input_type -> harbor.v1.GetTransfersRequest
-	53, // 65: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
-	55, // 66: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
-	57, // 67: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
-	59, // 68: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
-	61, // 69: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
-	63, // 70: harbor.v1.LedgerService.PutModule:input_type -> harbor.v1.PutModuleRequest
-	65, // 71: harbor.v1.LedgerService.GetModule:input_type -> harbor.v1.GetModuleRequest
-	67, // 72: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
-	1,  // 73: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
-	8,  // 74: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
-	5,  // 75: harbor.v1.LedgerService.GetApplication:output_type -> harbor.v1.GetApplicationResponse
-	11, // 76: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
-	11, // 77: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
-	11, // 78: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
-	15, // 79: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
-	19, // 80: harbor.v1.LedgerService.GetStanding:output_type -> harbor.v1.GetStandingResponse
-	23, // 81: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
-	25, // 82: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
-	27, // 83: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
-	29, // 84: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
-	31, // 85: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
-	34, // 86: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
-	36, // 87: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
-	38, // 88: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
-	41, // 89: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
-	44, // 90: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
-	47, // 91: harbor.v1.LedgerService.GetHistory:output_type -> harbor.v1.GetHistoryResponse
-	50, // 92: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
-	52, // 93: harbor.v1.LedgerService.GetTransfers:output_type -> harbor.v1.GetTransfersResponse
-	54, // 94: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
-	56, // 95: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
-	58, // 96: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
-	60, // 97: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
-	62, // 98: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
-	64, // 99: harbor.v1.LedgerService.PutModule:output_type -> harbor.v1.PutModuleResponse
-	66, // 100: harbor.v1.LedgerService.GetModule:output_type -> harbor.v1.GetModuleResponse
-	68, // 101: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
-	73, // [73:102] is the sub-list for method output_type
-	44, // [44:73] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	76, // 14: harbor.v1.SimulateResponse.result:type_name -> harbor.v1.Result
+	74, // 15: harbor.v1.GetStandingResponse.block:type_name -> harbor.v1.CertifiedHeader
+	22, // 16: harbor.v1.GetStandingResponse.trail:type_name -> harbor.v1.Step
+	23, // 17: harbor.v1.GetStandingResponse.whereabouts:type_name -> harbor.v1.Whereabouts
+	74, // 18: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
+	74, // 19: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
+	74, // 20: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
+	34, // 21: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
+	74, // 22: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
+	77, // 23: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
+	74, // 24: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
+	16, // 25: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
+	76, // 26: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
+	78, // 27: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
+	79, // 28: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
+	77, // 29: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
+	41, // 30: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
+	74, // 31: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
+	44, // 32: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
+	47, // 33: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
+	44, // 34: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
+	44, // 35: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
+	78, // 36: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
+	50, // 37: harbor.v1.GetHistoryResponse.blocks:type_name -> harbor.v1.HistoryBlock
+	13, // 38: harbor.v1.HistoryBlock.results:type_name -> harbor.v1.Receipts
+	80, // 39: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
+	80, // 40: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
+	80, // 41: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
+	77, // 42: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
+	72, // 43: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
+	74, // 44: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
+	0,  // 45: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
+	7,  // 46: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
+	4,  // 47: harbor.v1.LedgerService.GetApplication:input_type -> harbor.v1.GetApplicationRequest
+	9,  // 48: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
+	10, // 49: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
+	10, // 50: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
+	14, // 51: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
+	18, // 52: harbor.v1.LedgerService.Simulate:input_type -> harbor.v1.SimulateRequest
+	20, // 53: harbor.v1.LedgerService.GetStanding:input_type -> harbor.v1.GetStandingRequest
+	24, // 54: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
+	26, // 55: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
+	28, // 56: harbor.v1.LedgerService.GetMilestone:input_type -> harbor.v1.GetMilestoneRequest
+	30, // 57: harbor.v1.LedgerService.GetAncestors:input_type -> harbor.v1.GetAncestorsRequest
+	32, // 58: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
+	35, // 59: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
+	37, // 60: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
+	39, // 61: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
+	42, // 62: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
+	45, // 63: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
+	48, // 64: harbor.v1.LedgerService.GetHistory:input_type -> harbor.v1.GetHistoryRequest
+	51, // 65: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
+	53, // 66: harbor.v1.LedgerService.GetTransfers:input_type -> harbor.v1.GetTransfersRequest
+	55, // 67: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
+	57, // 68: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
+	59, // 69: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
+	61, // 70: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
+	63, // 71: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
+	65, // 72: harbor.v1.LedgerService.PutModule:input_type -> harbor.v1.PutModuleRequest
+	67, // 73: harbor.v1.LedgerService.GetModule:input_type -> harbor.v1.GetModuleRequest
+	69, // 74: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
+	1,  // 75: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
+	8,  // 76: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
+	5,  // 77: harbor.v1.LedgerService.GetApplication:output_type -> harbor.v1.GetApplicationResponse
+	11, // 78: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
+	11, // 79: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
+	11, // 80: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
+	15, // 81: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
+	19, // 82: harbor.v1.LedgerService.Simulate:output_type -> harbor.v1.SimulateResponse
+	21, // 83: harbor.v1.LedgerService.GetStanding:output_type -> harbor.v1.GetStandingResponse
+	25, // 84: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
+	27, // 85: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
+	29, // 86: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
+	31, // 87: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
+	33, // 88: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
+	36, // 89: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
+	38, // 90: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
+	40, // 91: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
+	43, // 92: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
+	46, // 93: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
+	49, // 94: harbor.v1.LedgerService.GetHistory:output_type -> harbor.v1.GetHistoryResponse
+	52, // 95: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
+	54, // 96: harbor.v1.LedgerService.GetTransfers:output_type -> harbor.v1.GetTransfersResponse
+	56, // 97: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
+	58, // 98: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
+	60, // 99: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
+	62, // 100: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
+	64, // 101: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
+	66, // 102: harbor.v1.LedgerService.PutModule:output_type -> harbor.v1.PutModuleResponse
+	68, // 103: harbor.v1.LedgerService.GetModule:output_type -> harbor.v1.GetModuleResponse
+	70, // 104: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
+	75, // [75:105] is the sub-list for method output_type
+	45, // [45:75] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_harbor_v1_ledger_proto_init() }
@@ -5088,7 +5248,7 @@ func file_harbor_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_harbor_v1_ledger_proto_rawDesc), len(file_harbor_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   69,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

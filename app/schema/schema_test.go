@@ -67,6 +67,13 @@ func TestADescriptionEncodesAsTheGoTypeDoesOrNamesTheField(t *testing.T) {
 		body, err := described.Encode(text)
 		require.NoError(t, err, more)
 		require.Equal(t, codec.Encode(&value), body, more)
+		decoded, err := described.Decode(body)
+		require.NoError(t, err, more)
+		var again move
+		require.NoError(t, json.Unmarshal(decoded, &again))
+		require.Equal(t, body, codec.Encode(&again), more)
+		_, err = described.Decode(append(body[:len(body):len(body)], 0))
+		require.Error(t, err, more)
 		all = append(all, vector{Arguments: text, Body: body})
 	}
 	for _, bad := range [][2]string{
@@ -141,6 +148,8 @@ func TestAHostileDescriptionCostsLittle(t *testing.T) {
 	for _, hostile := range []schema.Type{huge, {Kind: schema.Hex, Length: 1 << 30}} {
 		_, err := schema.Type{Kind: schema.Struct, Fields: []schema.Field{{Name: "a", Type: hostile, Optional: true}}}.Encode([]byte("{}"))
 		require.ErrorContains(t, err, "too large")
+		_, err = hostile.Decode([]byte{1})
+		require.Error(t, err)
 	}
 	for _, kind := range []schema.Kind{schema.List, schema.Map, schema.Optional, "later"} {
 		_, err := schema.Type{Kind: kind}.Encode([]byte("{}"))

@@ -60,7 +60,11 @@ var refusalCodes = []struct {
 	{ledger.ErrWrongLedger, RefusedLedger}, {ledger.ErrExpired, RefusedExpired},
 	{ledger.ErrExpiryTooFar, RefusedExpiryTooFar}, {ledger.ErrFeeTooLow, RefusedFee},
 	{ledger.ErrUnknownSender, RefusedUnknownSender}, {ledger.ErrOperation, RefusedOperation},
+	{ledger.ErrPastLease, RefusedHalted},
 }
+
+// RefusalCode returns the code for the reason why no block can hold a transaction.
+func RefusalCode(err error) string { return refusalOf(err, 0).Code }
 
 // refusalOf takes how long it is until the node expects to have room.
 func refusalOf(err error, untilRoom time.Duration) *Refusal {

@@ -73,6 +73,8 @@ type execution struct {
 	watched watched
 	// isCertified means that a quorum has run the block, so no quarantine applies.
 	isCertified bool
+	// charged is the sum of the fees and prices so far.
+	charged uint64
 }
 
 func (m *Machine) newExecution(rules Rules, time chain.Time) *execution {
@@ -166,85 +168,6 @@ func (x *execution) outcomeOf(id *chain.TxID) (succeeded, saved bool) {
 	return succeeded, saved
 }
 
-// apply runs a transaction. An error means that the block may not hold it, and nothing has changed.
-func (x *execution) apply(tx decodedTx) error {
-	switch {
-	case !x.withinLease():
-		return errors.New("the block holds a transaction past the lease")
-	case !x.used.HasRoom(x.role.Rules, len(tx.Raw)):
-		return errBlockFull
-	}
-	if _, saved := x.outcomeOf(&tx.ID); saved {
-		return errRepeated
-	}
-	var failure error
-	if tx.After != nil {
-		if succeeded, saved := x.outcomeOf(tx.After); !saved {
-			return errAfterMissing
-		} else if !succeeded {
-			failure = app.ErrAfterFailed
-		}
-	}
-	switch err := x.head.check(&x.role.View, tx); {
-	case err == nil:
-		if err := x.takeCharge(tx.Tx); err != nil {
-			return err
-		}
-		if failure == nil {
-			failure = x.applySteps(tx)
-		}
-	case failure != nil || !x.forgives(&x.role.View, tx.Tx, err) || !x.succeedsUnpaid(tx):
-		return err
-	}
-	events := x.run.TakeEvents()
-	if tx.Memo != "" && x.role.Rules >= chain.StrictRules {
-		events = append(events, chain.Event{Kind: chain.EventHasMemo})
-	}
-	x.used.ResultBytes += x.results.add(&chain.Result{Tx: tx.ID, Failure: app.FailureCode(failure), Events: events})
-	x.used.Txs, x.used.TxBytes = x.used.Txs+1, x.used.TxBytes+len(tx.Raw)
-	x.body.Txs = append(x.body.Txs, tx.Raw)
-	x.encoded.Add(tx.Raw)
-	x.saved.add(savedTx{tx.ID, failure == nil}, x.app.Time)
-	if len(x.body.Txs)%savedPerPart == 0 {
-		x.saved.storeLastPart(x.own)
-	}
-	return nil
-}
-
-func (x *execution) takeCharge(tx *chain.Tx) error {
-	if err := x.run.PayFee(x.role.Context, tx.Sender, x.feeAccount(), x.head.Terms.Fee); err != nil {
-		return err
-	}
-	if price := x.room.priceOf(len(tx.Raw)); price > 0 {
-		// The check has seen the funds, so this cannot fail.
-		_ = x.run.PayPrice(x.role.Context, tx.Sender, price)
-	}
-	return nil
-}
-
-func (x *execution) feeAccount() chain.Address {
-	if x.role.Rules < chain.AssetRules {
-		return x.leader.Operator
-	}
-	return chain.FeePool
-}
-
-func (x *execution) applySteps(tx decodedTx) error {
-	failure := x.runApplication(tx.Sender, app.TxWork, func(c *app.Context) error {
-		app.ChargeDecoding(c, tx.steps)
-		before := x.run.Growth()
-		for i, step := range tx.steps {
-			x.watched.begin(partApply, &tx.Operations[i].Kind)
-			if err := step.Apply(c); err != nil {
-				return err
-			}
-		}
-		return x.chargeGrowth(tx, x.run.Growth()-before)
-	})
-	x.watched.report(failure)
-	return failure
-}
-
 // runEveryBlock returns the failure code for the block's own result. A failure is undone, and must
 // not stop the ledger.
 func (x *execution) runEveryBlock() string {
@@ -265,7 +188,10 @@ func (x *execution) runEveryBlock() string {
 // since other nodes would reach another result, so it stops the block.
 func (x *execution) try(budget uint64, do func() error) (work uint64, err error) {
 	work, err = x.run.Try(budget, do)
-	x.draft.Check()
+	// A preview has no draft, and its caller checks the reads.
+	if x.draft != nil {
+		x.draft.Check()
+	}
 	return work, err
 }
 

@@ -91,7 +91,11 @@ func (x *execution) chargeGrowth(tx decodedTx, growth int64) error {
 	if cost > tx.MaxFee-x.head.Terms.Fee {
 		return app.ErrStateCost
 	}
-	return x.run.PayPrice(x.role.Context, tx.Sender, cost-min(cost, paid))
+	err := x.run.PayPrice(x.role.Context, tx.Sender, cost-min(cost, paid))
+	if err == nil {
+		x.charged += cost - min(cost, paid)
+	}
+	return err
 }
 
 // priceOf returns what so many bytes cost beside the fee. A transaction pays for its own, which every

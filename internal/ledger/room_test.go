@@ -45,9 +45,13 @@ func newBoundedPair(t *testing.T, terms chain.StateTerms, everyBlock func(*app.C
 }
 
 func newPairUnder(t *testing.T, rules uint32, terms chain.StateTerms, everyBlock func(*app.Context) error) *pair {
+	application := &app.Application{Version: 1, Operations: []app.AnyOperation{payments.Pay, put, putVital, putPadded, lending.Deposit, lending.Borrow, lending.Repay}, EveryBlock: everyBlock}
+	return newPairRunning(t, rules, terms, application)
+}
+
+func newPairRunning(t testing.TB, rules uint32, terms chain.StateTerms, application *app.Application) *pair {
 	p := newPair(t)
 	p.genesis.Rules, p.genesis.StateTerms = rules, terms
-	application := &app.Application{Version: 1, Operations: []app.AnyOperation{payments.Pay, put, putVital, putPadded, lending.Deposit, lending.Borrow, lending.Repay}, EveryBlock: everyBlock}
 	for _, machine := range []**ledger.Machine{&p.leader, &p.voter} {
 		tree := state.New()
 		draft := tree.Draft()

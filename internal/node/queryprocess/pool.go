@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"harbor/app"
 )
@@ -44,15 +45,23 @@ func (p *Pool) Answer(application *app.Application, query app.AnyQuery, state ap
 	if app.IsCommon(query) || !IsBuilders(application) {
 		return query.AnswerJSON(app.NewView(state, app.Namespace, moment), request)
 	}
+	return p.ask(call{Task: answerQuery, Application: application.Name, Name: query.Name(), Moment: moment, Request: request}, state)
+}
+
+func (p *Pool) ask(c call, state app.Reader) ([]byte, error) {
 	child, err := p.take()
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	// The state may panic, which leaves the child in the middle of a call.
 	var result *outcome
-	defer func() { p.release(child, result != nil) }()
-	result, err = child.run(call{answerQuery, application.Name, query.Name(), moment, request}, state, func(stack string) {
-		p.log.Error("a query has not returned; tell the application's builder", "query", query.Name(), "stack", stack)
+	isInTime := func() bool { return true }
+	if c.Task == preview {
+		isInTime = time.AfterFunc(previewLimit, func() { _ = child.command.Process.Kill() }).Stop
+	}
+	defer func() { p.release(child, isInTime() && result != nil) }()
+	result, err = child.run(c, state, func(stack string) {
+		p.log.Error("a query has not returned; tell the application's builder", "query", c.Name, "stack", stack)
 	})
 	if err != nil {
 		return nil, child.explain(err)

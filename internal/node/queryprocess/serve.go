@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harbor/app"
+	"harbor/internal/ledger"
 )
 
 // argument is the whole command line of a process that answers queries.
@@ -33,6 +34,8 @@ type call struct {
 	Application, Name string
 	Moment            app.Moment
 	Request           []byte
+	// Setting takes the place of Moment in a preview.
+	Setting ledger.Setting
 }
 
 // A step is what the process sends. It has one of its fields.

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/ledger"
 )
 
 // Arguments returns an operation's arguments in JSON, or nothing if the application cannot show them by a deadline.
@@ -66,6 +69,7 @@ const (
 	answerQuery task = iota
 	showArguments
 	describe
+	preview
 )
 
 func (c *call) perform(application *app.Application, state app.Reader) ([]byte, error) {
@@ -74,6 +78,8 @@ func (c *call) perform(application *app.Application, state app.Reader) ([]byte, 
 		return application.Operation(c.Name).ToJSON(c.Request)
 	case describe:
 		return json.Marshal(application.Describe())
+	case preview:
+		return proto.Marshal(forecast(ledger.Rules{Application: application}, state, c.Setting, c.Request))
 	default:
 		return application.Query(c.Name).AnswerJSON(app.NewView(state, app.Namespace, c.Moment), c.Request)
 	}

@@ -35,6 +35,7 @@ func FuzzCalls(f *testing.F) {
 	seeds := map[string]proto.Message{
 		"Submit": &v1.SubmitRequest{Transactions: [][]byte{tx.Raw}, WaitMs: 1}, "Watch": watch, "Pipeline": watch,
 		"GetTransaction": &v1.GetTransactionRequest{Id: tx.ID.String(), WaitMs: 1},
+		"Simulate":       &v1.SimulateRequest{Transaction: tx.Raw},
 		"GetHeader":      &v1.GetHeaderRequest{SinceMs: 5},
 		"GetStanding":    &v1.GetStandingRequest{Nonce: root, WaitMs: 1},
 		"GetMilestone":   &v1.GetMilestoneRequest{Height: 1},

@@ -18,6 +18,7 @@ export type { Application } from "./ledger/application.js";
 export type { EventOptions, EventPage } from "./ledger/events.js";
 export type { Ledger } from "./ledger/ledger.js";
 export type { PlacedEvent } from "./ledger/placed.js";
+export type { Preview } from "./ledger/preview.js";
 export type { Checkpoint } from "./light/checkpoint.js";
 export type { Receipt } from "./light/receipt.js";
 export type { Standing } from "./light/standing.js";

@@ -38,3 +38,18 @@ test("a signer's bad signature is caught, and a silent one is given up", async (
   const silent: Signer = { publicKey, sign: () => new Promise(() => {}) };
   await assert.rejects(quill.sign(silent, draft, { signal: AbortSignal.abort() }), { name: "AbortError" });
 });
+
+test("a preview gives the events, the fee and the application's message, and changes nothing", async () => {
+  const [bob, { publicKey }] = [Key.generate(), alice];
+  const draft = { operations: [pay(bob.address, 7)] };
+  const preview = await quill.simulate({ publicKey }, draft);
+  assert.equal(await balance(bob.address), 0);
+  assert.equal((await quill.simulate(bob, draft)).failure, "unknown_sender");
+  assert.deepEqual(
+    [preview.status, preview.fee, preview.events],
+    ["would_succeed", 2, (await send(alice, draft)).events],
+  );
+
+  const { status, failure, message } = await quill.simulate(bob, draft);
+  assert.deepEqual([status, failure, message], ["would_fail", "insufficient_funds", `${bob.address} holds 5, not 7`]);
+});

@@ -80,6 +80,14 @@ export async function signWith(
   return finish(domain, draft, concatBytes(body, signature), began);
 }
 
+/** Returns the transaction that a key would sign for a draft, with zeros for its signature. */
+export function unsigned(domain: Domain, publicKey: string, draft: Draft): Transaction {
+  return parseTransaction(
+    domain.network,
+    concatBytes(writeBody(domain, publicKey, draft), new Uint8Array(signatureLength)),
+  );
+}
+
 /** Checks what a key elsewhere has signed. A node would only say that the transaction is for another network. */
 async function signatureOf(signer: Signer, digest: Uint8Array, signal?: AbortSignal): Promise<Uint8Array> {
   const signature = await signer.sign(digest.slice(), { signal });

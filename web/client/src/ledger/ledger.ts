@@ -3,7 +3,7 @@ import type { Domain, SignedHeader } from "../chain/header.js";
 import { parseExact, stringifyExact } from "../chain/json.js";
 import type { Signer } from "../chain/signer.js";
 import { Moment } from "../chain/time.js";
-import { builtInKinds, type Draft, signedAt, signWith, type Transaction } from "../chain/transaction.js";
+import { builtInKinds, type Draft, signedAt, signWith, type Transaction, unsigned } from "../chain/transaction.js";
 import { QueryError, UndecidedError, UnreachableError } from "../errors.js";
 import type { GetStatusResponse, QueryResponse } from "../gen/harbor/v1/ledger_pb.js";
 import type { Receipt } from "../light/receipt.js";
@@ -16,6 +16,7 @@ import { Application, fetchDescription } from "./application.js";
 import { type EventOptions, type EventPage, EventReader } from "./events.js";
 import { FormCheck } from "./forms.js";
 import { checkKept, findLastChance } from "./kept.js";
+import { fetchPreview, type Preview } from "./preview.js";
 import { Dispatch } from "./send.js";
 
 /** What a Client knows of a Ledger that it hands out. */
@@ -78,11 +79,22 @@ export class Ledger {
     const sign = (maxFee: number) =>
       untilAborted(signWith(this.domain, signer, { ...draft, maxFee }, options), options.signal);
     if (draft.maxFee !== undefined) return sign(draft.maxFee);
+    const { unchecked: _, ...tx } = await sign(await this.#checkAndPrice(draft, options));
+    return tx;
+  }
+
+  /** Tells what a draft would do and cost, on one node's word. It signs nothing and changes nothing. */
+  async simulate({ publicKey }: Pick<Signer, "publicKey">, draft: Draft, options: Cancellable = {}): Promise<Preview> {
+    const maxFee = await this.#checkAndPrice(draft, options);
+    return fetchPreview(this.#source, unsigned(this.domain, publicKey, { ...draft, maxFee }), options.signal);
+  }
+
+  /** Checks the forms of a draft's operations, and returns the most that it should pay. */
+  async #checkAndPrice(draft: Draft, options: Cancellable): Promise<number> {
     await this.#confirmName(options.signal);
     const checked = this.#forms.check(builtInKinds(draft.operations), options.signal);
     const [status] = await Promise.all([this.statusUnverified(options), checked]);
-    const { unchecked: _, ...tx } = await sign(likelyCost(status, draft));
-    return tx;
+    return draft.maxFee ?? likelyCost(status, draft);
   }
 
   /**

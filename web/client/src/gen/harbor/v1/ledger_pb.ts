@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file harbor/v1/ledger.proto.
  */
 export const file_harbor_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChZoYXJib3IvdjEvbGVkZ2VyLnByb3RvEgloYXJib3IudjEiEgoQR2V0U3RhdHVzUmVxdWVzdCLJAwoRR2V0U3RhdHVzUmVzcG9uc2USDwoHbmV0d29yaxgBIAEoCRIRCglsZWRnZXJfaWQYAiABKA0SDAoEbmFtZRgDIAEoCRIMCgRzbG90GAQgASgNEg0KBXN0YXRlGAUgASgJEg4KBmhlaWdodBgGIAEoBBIPCgd0aW1lX21zGAcgASgEEh8KBXRlcm1zGAggASgLMhAuaGFyYm9yLnYxLlRlcm1zEiUKCHNldHRpbmdzGAkgASgLMhMuaGFyYm9yLnYxLlNldHRpbmdzEhQKDGxlYXNlX2VuZF9tcxgKIAEoBBIXCg9wcm92aWRlcl9oZWlnaHQYCyABKAQSFwoPbWF0dXJlZF90aHJvdWdoGAwgASgEEg8KB3VwZGF0ZXMYDSABKAQSFAoMcmV0aXJlX2F0X21zGA4gASgEEhQKDGZpcnN0X2hlaWdodBgPIAEoBBIjCgRub2RlGBAgASgLMhUuaGFyYm9yLnYxLk5vZGVTdGF0dXMSDQoFcnVsZXMYESABKA0SEwoLc3RhdGVfYnl0ZXMYEiABKAQSGQoRc3RhdGVfbGltaXRfYnl0ZXMYEyABKAQSEwoLc3RhdGVfcHJpY2UYFCABKAQiuQIKCk5vZGVTdGF0dXMSDQoFcm91bmQYASABKA0SFgoObmV0d29ya19oZWlnaHQYAiABKAQSEQoJY2F1Z2h0X3VwGAMgASgIEhEKCXZhbGlkYXRvchgEIAEoCRIPCgdzaWduaW5nGAUgASgIEg4KBm1pc3NlZBgGIAEoBBINCgVwZWVycxgHIAEoDRIQCghwb29sX3R4cxgIIAEoDRISCgpwb29sX2J5dGVzGAkgASgNEg8KB3Byb2JsZW0YCiABKAkSFQoNd2luZG93X21pc3NlZBgLIAEoBBIXCg93aW5kb3dfYXR0ZW5kZWQYDCABKAQSEQoJd3Jvbmdfa2V5GA0gASgIEg4KBmFic2VudBgOIAMoCRIkCghjbG9zaW5ncxgPIAMoCzISLmhhcmJvci52MS5DbG9zaW5nIikKB0Nsb3NpbmcSCwoDa2V5GAEgASgJEhEKCXNpZ25hdHVyZRgCIAEoDCIXChVHZXRBcHBsaWNhdGlvblJlcXVlc3QiYAoWR2V0QXBwbGljYXRpb25SZXNwb25zZRIYChBkZXNjcmlwdGlvbl9qc29uGAEgASgJEiwKDGVuZG9yc2VtZW50cxgCIAMoCzIWLmhhcmJvci52MS5FbmRvcnNlbWVudCItCgtFbmRvcnNlbWVudBILCgNrZXkYASABKAkSEQoJc2lnbmF0dXJlGAIgASgJIhMKEUdldEdlbmVzaXNSZXF1ZXN0IjkKEkdldEdlbmVzaXNSZXNwb25zZRIjCgdnZW5lc2lzGAEgASgLMhIuaGFyYm9yLnYxLkdlbmVzaXMiUAoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSDwoHd2FpdF9tcxgCIAEoDRIYChB0cmFuc2FjdGlvbnNfaGV4GAMgAygJImkKDFdhdGNoUmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSCwoDaWRzGAIgAygJEhQKDGhlYXJ0YmVhdF9tcxgDIAEoDRIPCgdjb21wYWN0GAQgASgIEg8KB2JhY2tsb2cYBSABKAgi/QEKCFByb2dyZXNzEhcKD2Fuc3dlcnNfcmVxdWVzdBgBIAEoCBIQCghhY2NlcHRlZBgCIAMoCRIkCghyZWZ1c2FscxgDIAMoCzISLmhhcmJvci52MS5SZWZ1c2FsEiUKCHJlY2VpcHRzGAQgAygLMhMuaGFyYm9yLnYxLlJlY2VpcHRzEg8KB2V4cGlyZWQYBSADKAkSDwoHdW5rbm93bhgGIAMoCRIOCgZoZWlnaHQYByABKAQSDwoHdGltZV9tcxgIIAEoBBITCgtjYXRjaGluZ191cBgJIAEoCBIPCgdkcm9wcGVkGAogAygJEhAKCHN0cmFuZGVkGAsgASgIIloKB1JlZnVzYWwSDQoFaW5kZXgYASABKA0SCgoCaWQYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZkZXRhaWwYBCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKA0ingEKCFJlY2VpcHRzEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchIoCgdyZXN1bHRzGAIgAygLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdBIPCgdpbmRleGVzGAMgAygNEhcKD2VuY29kZWRfcmVzdWx0cxgEIAMoDBITCgtqb2ludF9wcm9vZhgFIAEoDCI0ChVHZXRUcmFuc2FjdGlvblJlcXVlc3QSCgoCaWQYASABKAkSDwoHd2FpdF9tcxgCIAEoDSKpAQoWR2V0VHJhbnNhY3Rpb25SZXNwb25zZRIOCgZzdGF0dXMYASABKAkSKwoLdHJhbnNhY3Rpb24YAiABKAsyFi5oYXJib3IudjEuVHJhbnNhY3Rpb24SJwoGcmVzdWx0GAMgASgLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdBIpCgVibG9jaxgEIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIioQEKC1RyYW5zYWN0aW9uEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIRCglleHBpcnlfbXMYAyABKAQSDwoHbWF4X2ZlZRgEIAEoBBINCgVhZnRlchgFIAEoCRIMCgRtZW1vGAYgASgJEigKCm9wZXJhdGlvbnMYByADKAsyFC5oYXJib3IudjEuT3BlcmF0aW9uEgsKA3JhdxgIIAEoDCIxCglPcGVyYXRpb24SDAoEa2luZBgBIAEoCRIWCg5hcmd1bWVudHNfanNvbhgCIAEoCSI0ChJHZXRTdGFuZGluZ1JlcXVlc3QSDQoFbm9uY2UYASABKAkSDwoHd2FpdF9tcxgCIAEoDSKNAQoTR2V0U3RhbmRpbmdSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISHgoFdHJhaWwYAiADKAsyDy5oYXJib3IudjEuU3RlcBIrCgt3aGVyZWFib3V0cxgDIAMoCzIWLmhhcmJvci52MS5XaGVyZWFib3V0cyIlCgRTdGVwEg4KBmJlZm9yZRgBIAEoDBINCgVhZnRlchgCIAEoDCJeCgtXaGVyZWFib3V0cxILCgNrZXkYASABKAkSDgoGaGVpZ2h0GAIgASgEEg0KBXJvdW5kGAMgASgNEhAKCHVubG9ja2VkGAQgASgIEhEKCXNpZ25hdHVyZRgFIAEoDCJFChBHZXRIZWFkZXJSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBIQCghzaW5jZV9tcxgCIAEoBBIPCgd3YWl0X21zGAMgASgNIj4KEUdldEhlYWRlclJlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlciIrChRTdHJlYW1IZWFkZXJzUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBCJCChVTdHJlYW1IZWFkZXJzUmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyIiUKE0dldE1pbGVzdG9uZVJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEIlAKFEdldE1pbGVzdG9uZVJlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchINCgVwcm9vZhgCIAEoDCI0ChNHZXRBbmNlc3RvcnNSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBINCgVjb3VudBgCIAEoDSInChRHZXRBbmNlc3RvcnNSZXNwb25zZRIPCgdoZWFkZXJzGAEgAygMIocBChBHZXRCbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEg0KBWNvdW50GAIgASgNEhEKCXdpdGhfYm9keRgDIAEoCBIUCgx3aXRoX3Jlc3VsdHMYBCABKAgSDwoHd2FpdF9tcxgFIAEoDRIVCg1rbm93bl9zaWduZXJzGAYgASgJIkwKEUdldEJsb2Nrc1Jlc3BvbnNlEicKBmJsb2NrcxgBIAMoCzIXLmhhcmJvci52MS5FbmNvZGVkQmxvY2sSDgoGaGVpZ2h0GAIgASgEIn8KDEVuY29kZWRCbG9jaxIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISDAoEYm9keRgCIAEoDBIPCgdyZXN1bHRzGAMgAygMEiUKB3NpZ25lcnMYBCADKAsyFC5oYXJib3IudjEuVmFsaWRhdG9yIkQKD0dldEJsb2NrUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEgoKZnJvbV9pbmRleBgCIAEoDRINCgVjb3VudBgDIAEoDSL2AQoQR2V0QmxvY2tSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISLAoMdHJhbnNhY3Rpb25zGAIgAygLMhYuaGFyYm9yLnYxLlRyYW5zYWN0aW9uEiIKB3Jlc3VsdHMYAyADKAsyES5oYXJib3IudjEuUmVzdWx0EiAKBmV2ZW50cxgEIAMoCzIQLmhhcmJvci52MS5FdmVudBIqCgphdHRlbmRhbmNlGAUgASgLMhYuaGFyYm9yLnYxLkNlcnRpZmljYXRlEhcKD2RlbGl2ZXJpZXNfanNvbhgGIAMoCSImChRHZXRWYWxpZGF0b3JzUmVxdWVzdBIOCgZoZWlnaHQYASABKAQiUQoVR2V0VmFsaWRhdG9yc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIoCgp2YWxpZGF0b3JzGAIgAygLMhQuaGFyYm9yLnYxLlZhbGlkYXRvciIlChRHZXRBdHRlbmRhbmNlUmVxdWVzdBINCgVjb3VudBgBIAEoDSJqChVHZXRBdHRlbmRhbmNlUmVzcG9uc2USEwoLZnJvbV9oZWlnaHQYASABKAQSEQoJdG9faGVpZ2h0GAIgASgEEikKCnZhbGlkYXRvcnMYAyADKAsyFS5oYXJib3IudjEuQXR0ZW5kYW5jZSJICgpBdHRlbmRhbmNlEgwKBG5hbWUYASABKAkSCwoDZHVlGAIgASgNEhAKCGF0dGVuZGVkGAMgASgNEg0KBW1hcmtzGAQgASgJImsKDFF1ZXJ5UmVxdWVzdBIMCgRuYW1lGAEgASgJEhQKDHJlcXVlc3RfanNvbhgCIAEoCRISCgptaW5faGVpZ2h0GAMgASgEEg0KBXByb3ZlGAQgASgIEhQKDGtub3duX2hlaWdodBgFIAEoBCLMAQoNUXVlcnlSZXNwb25zZRITCgthbnN3ZXJfanNvbhgBIAEoCRIPCgdmYWlsdXJlGAIgASgJEg4KBmRldGFpbBgDIAEoCRIOCgZoZWlnaHQYBCABKAQSDwoHdGltZV9tcxgFIAEoBBINCgVwcm9vZhgGIAEoDBIpCgVibG9jaxgHIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISFAoMbGVhc2VfZW5kX21zGAggASgEEhQKDG5vZGVfdGltZV9tcxgJIAEoBCJPCgZDdXJzb3ISDgoGaGVpZ2h0GAEgASgEEg0KBWluZGV4GAIgASgNEhEKCWxlZGdlcl9pZBgDIAEoDRITCgtvbl9wcm92aWRlchgEIAEoCCJYChNTdHJlYW1FdmVudHNSZXF1ZXN0EiAKBWFmdGVyGAEgASgLMhEuaGFyYm9yLnYxLkN1cnNvchIPCgdhY2NvdW50GAIgASgJEg4KBmZvbGxvdxgDIAEoCCJhChRTdHJlYW1FdmVudHNSZXNwb25zZRImCgZldmVudHMYASADKAsyFi5oYXJib3IudjEuUGxhY2VkRXZlbnQSIQoGY3Vyc29yGAIgASgLMhEuaGFyYm9yLnYxLkN1cnNvciJ8CgtQbGFjZWRFdmVudBIhCgZjdXJzb3IYASABKAsyES5oYXJib3IudjEuQ3Vyc29yEg8KB3RpbWVfbXMYAiABKAQSCgoCaWQYAyABKAkSHwoFZXZlbnQYBCABKAsyEC5oYXJib3IudjEuRXZlbnQSDAoEbWVtbxgFIAEoCSJMChFHZXRIaXN0b3J5UmVxdWVzdBIPCgdhY2NvdW50GAEgASgJEhMKC2Zyb21faGVpZ2h0GAIgASgEEhEKCXRvX2hlaWdodBgDIAEoBCKAAQoSR2V0SGlzdG9yeVJlc3BvbnNlEhcKD29wZW5pbmdfYmFsYW5jZRgBIAEoBBIVCg1vcGVuaW5nX3Byb29mGAIgASgMEicKBmJsb2NrcxgDIAMoCzIXLmhhcmJvci52MS5IaXN0b3J5QmxvY2sSEQoJdG9faGVpZ2h0GAQgASgEIkoKDEhpc3RvcnlCbG9jaxIkCgdyZXN1bHRzGAEgASgLMhMuaGFyYm9yLnYxLlJlY2VpcHRzEhQKDHRyYW5zYWN0aW9ucxgCIAMoDCItCg1HZXRMb2dSZXF1ZXN0Eg0KBWFmdGVyGAEgASgEEg0KBWNvdW50GAIgASgNInQKDkdldExvZ1Jlc3BvbnNlEiEKBmJlZm9yZRgBIAEoCzIRLmhhcmJvci52MS5Mb2dFbmQSDwoHZW50cmllcxgCIAMoDBIeCgNlbmQYAyABKAsyES5oYXJib3IudjEuTG9nRW5kEg4KBmhlaWdodBgEIAEoBCJMChNHZXRUcmFuc2ZlcnNSZXF1ZXN0EhQKDHRvX2xlZGdlcl9pZBgBIAEoDRINCgVhZnRlchgCIAEoBBIQCgh0b19ydWxlcxgDIAEoDSJVChRHZXRUcmFuc2ZlcnNSZXNwb25zZRIMCgRzZW50GAEgASgEEhAKCHJlY2VpdmVkGAIgASgEEg0KBXByb29mGAMgASgMEg4KBmhlaWdodBgEIAEoBCI/Cg9HZXRJbmJveFJlcXVlc3QSFgoOZnJvbV9sZWRnZXJfaWQYASABKA0SFAoMd2l0aF90cnVzdGVkGAIgASgIIuoCChBHZXRJbmJveFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIPCgd0aW1lX21zGAIgASgEEh4KA2xvZxgDIAEoCzIRLmhhcmJvci52MS5Mb2dFbmQSFwoPbWF0dXJlZF90aHJvdWdoGAQgASgEEiUKB3RydXN0ZWQYBSADKAsyFC5oYXJib3IudjEuVmFsaWRhdG9yEhMKC293bl90aW1lX21zGAYgASgEEiUKCHNldHRpbmdzGAcgASgLMhMuaGFyYm9yLnYxLlNldHRpbmdzEhcKD3Rha2VzX3RyYW5zZmVycxgIIAEoCBIaChJ0cmFuc2ZlcnNfcmVjZWl2ZWQYCSABKAQSGwoTdHJhbnNmZXJzX2NvbmZpcm1lZBgKIAEoBBIVCg1vd25fbGVkZ2VyX2lkGAsgASgNEg0KBXJ1bGVzGAwgASgNEiEKGWF3YWl0c19wcm9vZl9vZl90cmFuc2ZlcnMYDSABKAgiIgoORGVsaXZlclJlcXVlc3QSEAoIZGVsaXZlcnkYASABKAwiJAoPRGVsaXZlclJlc3BvbnNlEhEKCXJlZHVuZGFudBgBIAEoCCJSCg9XYWl0VHVyblJlcXVlc3QSFQoNc2VydmVkX2hlaWdodBgBIAEoBBIXCg9ldmlkZW5jZV9kaWdlc3QYAiABKAkSDwoHd2FpdF9tcxgDIAEoDSJtChBXYWl0VHVyblJlc3BvbnNlEg4KBndhbnRlZBgBIAEoCBIOCgZoYWx0ZWQYAiABKAgSDgoGaGVpZ2h0GAMgASgEEhAKCGV2aWRlbmNlGAQgAygMEhcKD2V2aWRlbmNlX2RpZ2VzdBgFIAEoCSIyChRQdXRGaXJzdFN0YXRlUmVxdWVzdBIMCgRyb290GAEgASgJEgwKBGRhdGEYAiABKAwiFwoVUHV0Rmlyc3RTdGF0ZVJlc3BvbnNlIiQKFEdldEZpcnN0U3RhdGVSZXF1ZXN0EgwKBHJvb3QYASABKAkiJQoVR2V0Rmlyc3RTdGF0ZVJlc3BvbnNlEgwKBGRhdGEYASABKAwiMAoQUHV0TW9kdWxlUmVxdWVzdBIOCgZzaGEyNTYYASABKAkSDAoEZGF0YRgCIAEoDCITChFQdXRNb2R1bGVSZXNwb25zZSIiChBHZXRNb2R1bGVSZXF1ZXN0Eg4KBnNoYTI1NhgBIAEoCSIhChFHZXRNb2R1bGVSZXNwb25zZRIMCgRkYXRhGAEgASgMIiMKDUV4cG9ydFJlcXVlc3QSEgoKbWluX2hlaWdodBgBIAEoBCJJCg5FeHBvcnRSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISDAoEZGF0YRgCIAEoDDL6EAoNTGVkZ2VyU2VydmljZRJGCglHZXRTdGF0dXMSGy5oYXJib3IudjEuR2V0U3RhdHVzUmVxdWVzdBocLmhhcmJvci52MS5HZXRTdGF0dXNSZXNwb25zZRJJCgpHZXRHZW5lc2lzEhwuaGFyYm9yLnYxLkdldEdlbmVzaXNSZXF1ZXN0Gh0uaGFyYm9yLnYxLkdldEdlbmVzaXNSZXNwb25zZRJVCg5HZXRBcHBsaWNhdGlvbhIgLmhhcmJvci52MS5HZXRBcHBsaWNhdGlvblJlcXVlc3QaIS5oYXJib3IudjEuR2V0QXBwbGljYXRpb25SZXNwb25zZRI3CgZTdWJtaXQSGC5oYXJib3IudjEuU3VibWl0UmVxdWVzdBoTLmhhcmJvci52MS5Qcm9ncmVzcxI3CgVXYXRjaBIXLmhhcmJvci52MS5XYXRjaFJlcXVlc3QaEy5oYXJib3IudjEuUHJvZ3Jlc3MwARI8CghQaXBlbGluZRIXLmhhcmJvci52MS5XYXRjaFJlcXVlc3QaEy5oYXJib3IudjEuUHJvZ3Jlc3MoATABElUKDkdldFRyYW5zYWN0aW9uEiAuaGFyYm9yLnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBohLmhhcmJvci52MS5HZXRUcmFuc2FjdGlvblJlc3BvbnNlEkwKC0dldFN0YW5kaW5nEh0uaGFyYm9yLnYxLkdldFN0YW5kaW5nUmVxdWVzdBoeLmhhcmJvci52MS5HZXRTdGFuZGluZ1Jlc3BvbnNlEkYKCUdldEhlYWRlchIbLmhhcmJvci52MS5HZXRIZWFkZXJSZXF1ZXN0GhwuaGFyYm9yLnYxLkdldEhlYWRlclJlc3BvbnNlElQKDVN0cmVhbUhlYWRlcnMSHy5oYXJib3IudjEuU3RyZWFtSGVhZGVyc1JlcXVlc3QaIC5oYXJib3IudjEuU3RyZWFtSGVhZGVyc1Jlc3BvbnNlMAESTwoMR2V0TWlsZXN0b25lEh4uaGFyYm9yLnYxLkdldE1pbGVzdG9uZVJlcXVlc3QaHy5oYXJib3IudjEuR2V0TWlsZXN0b25lUmVzcG9uc2USTwoMR2V0QW5jZXN0b3JzEh4uaGFyYm9yLnYxLkdldEFuY2VzdG9yc1JlcXVlc3QaHy5oYXJib3IudjEuR2V0QW5jZXN0b3JzUmVzcG9uc2USRgoJR2V0QmxvY2tzEhsuaGFyYm9yLnYxLkdldEJsb2Nrc1JlcXVlc3QaHC5oYXJib3IudjEuR2V0QmxvY2tzUmVzcG9uc2USQwoIR2V0QmxvY2sSGi5oYXJib3IudjEuR2V0QmxvY2tSZXF1ZXN0GhsuaGFyYm9yLnYxLkdldEJsb2NrUmVzcG9uc2USUgoNR2V0VmFsaWRhdG9ycxIfLmhhcmJvci52MS5HZXRWYWxpZGF0b3JzUmVxdWVzdBogLmhhcmJvci52MS5HZXRWYWxpZGF0b3JzUmVzcG9uc2USUgoNR2V0QXR0ZW5kYW5jZRIfLmhhcmJvci52MS5HZXRBdHRlbmRhbmNlUmVxdWVzdBogLmhhcmJvci52MS5HZXRBdHRlbmRhbmNlUmVzcG9uc2USOgoFUXVlcnkSFy5oYXJib3IudjEuUXVlcnlSZXF1ZXN0GhguaGFyYm9yLnYxLlF1ZXJ5UmVzcG9uc2USUQoMU3RyZWFtRXZlbnRzEh4uaGFyYm9yLnYxLlN0cmVhbUV2ZW50c1JlcXVlc3QaHy5oYXJib3IudjEuU3RyZWFtRXZlbnRzUmVzcG9uc2UwARJJCgpHZXRIaXN0b3J5EhwuaGFyYm9yLnYxLkdldEhpc3RvcnlSZXF1ZXN0Gh0uaGFyYm9yLnYxLkdldEhpc3RvcnlSZXNwb25zZRI9CgZHZXRMb2cSGC5oYXJib3IudjEuR2V0TG9nUmVxdWVzdBoZLmhhcmJvci52MS5HZXRMb2dSZXNwb25zZRJPCgxHZXRUcmFuc2ZlcnMSHi5oYXJib3IudjEuR2V0VHJhbnNmZXJzUmVxdWVzdBofLmhhcmJvci52MS5HZXRUcmFuc2ZlcnNSZXNwb25zZRJDCghHZXRJbmJveBIaLmhhcmJvci52MS5HZXRJbmJveFJlcXVlc3QaGy5oYXJib3IudjEuR2V0SW5ib3hSZXNwb25zZRJACgdEZWxpdmVyEhkuaGFyYm9yLnYxLkRlbGl2ZXJSZXF1ZXN0GhouaGFyYm9yLnYxLkRlbGl2ZXJSZXNwb25zZRJDCghXYWl0VHVybhIaLmhhcmJvci52MS5XYWl0VHVyblJlcXVlc3QaGy5oYXJib3IudjEuV2FpdFR1cm5SZXNwb25zZRJUCg1QdXRGaXJzdFN0YXRlEh8uaGFyYm9yLnYxLlB1dEZpcnN0U3RhdGVSZXF1ZXN0GiAuaGFyYm9yLnYxLlB1dEZpcnN0U3RhdGVSZXNwb25zZSgBElQKDUdldEZpcnN0U3RhdGUSHy5oYXJib3IudjEuR2V0Rmlyc3RTdGF0ZVJlcXVlc3QaIC5oYXJib3IudjEuR2V0Rmlyc3RTdGF0ZVJlc3BvbnNlMAESSAoJUHV0TW9kdWxlEhsuaGFyYm9yLnYxLlB1dE1vZHVsZVJlcXVlc3QaHC5oYXJib3IudjEuUHV0TW9kdWxlUmVzcG9uc2UoARJICglHZXRNb2R1bGUSGy5oYXJib3IudjEuR2V0TW9kdWxlUmVxdWVzdBocLmhhcmJvci52MS5HZXRNb2R1bGVSZXNwb25zZTABEj8KBkV4cG9ydBIYLmhhcmJvci52MS5FeHBvcnRSZXF1ZXN0GhkuaGFyYm9yLnYxLkV4cG9ydFJlc3BvbnNlMAFCFVoTaGFyYm9yL2FwaS9oYXJib3J2MWIGcHJvdG8z", [file_harbor_v1_chain]);
+  fileDesc("ChZoYXJib3IvdjEvbGVkZ2VyLnByb3RvEgloYXJib3IudjEiEgoQR2V0U3RhdHVzUmVxdWVzdCLJAwoRR2V0U3RhdHVzUmVzcG9uc2USDwoHbmV0d29yaxgBIAEoCRIRCglsZWRnZXJfaWQYAiABKA0SDAoEbmFtZRgDIAEoCRIMCgRzbG90GAQgASgNEg0KBXN0YXRlGAUgASgJEg4KBmhlaWdodBgGIAEoBBIPCgd0aW1lX21zGAcgASgEEh8KBXRlcm1zGAggASgLMhAuaGFyYm9yLnYxLlRlcm1zEiUKCHNldHRpbmdzGAkgASgLMhMuaGFyYm9yLnYxLlNldHRpbmdzEhQKDGxlYXNlX2VuZF9tcxgKIAEoBBIXCg9wcm92aWRlcl9oZWlnaHQYCyABKAQSFwoPbWF0dXJlZF90aHJvdWdoGAwgASgEEg8KB3VwZGF0ZXMYDSABKAQSFAoMcmV0aXJlX2F0X21zGA4gASgEEhQKDGZpcnN0X2hlaWdodBgPIAEoBBIjCgRub2RlGBAgASgLMhUuaGFyYm9yLnYxLk5vZGVTdGF0dXMSDQoFcnVsZXMYESABKA0SEwoLc3RhdGVfYnl0ZXMYEiABKAQSGQoRc3RhdGVfbGltaXRfYnl0ZXMYEyABKAQSEwoLc3RhdGVfcHJpY2UYFCABKAQiuQIKCk5vZGVTdGF0dXMSDQoFcm91bmQYASABKA0SFgoObmV0d29ya19oZWlnaHQYAiABKAQSEQoJY2F1Z2h0X3VwGAMgASgIEhEKCXZhbGlkYXRvchgEIAEoCRIPCgdzaWduaW5nGAUgASgIEg4KBm1pc3NlZBgGIAEoBBINCgVwZWVycxgHIAEoDRIQCghwb29sX3R4cxgIIAEoDRISCgpwb29sX2J5dGVzGAkgASgNEg8KB3Byb2JsZW0YCiABKAkSFQoNd2luZG93X21pc3NlZBgLIAEoBBIXCg93aW5kb3dfYXR0ZW5kZWQYDCABKAQSEQoJd3Jvbmdfa2V5GA0gASgIEg4KBmFic2VudBgOIAMoCRIkCghjbG9zaW5ncxgPIAMoCzISLmhhcmJvci52MS5DbG9zaW5nIikKB0Nsb3NpbmcSCwoDa2V5GAEgASgJEhEKCXNpZ25hdHVyZRgCIAEoDCIXChVHZXRBcHBsaWNhdGlvblJlcXVlc3QiYAoWR2V0QXBwbGljYXRpb25SZXNwb25zZRIYChBkZXNjcmlwdGlvbl9qc29uGAEgASgJEiwKDGVuZG9yc2VtZW50cxgCIAMoCzIWLmhhcmJvci52MS5FbmRvcnNlbWVudCItCgtFbmRvcnNlbWVudBILCgNrZXkYASABKAkSEQoJc2lnbmF0dXJlGAIgASgJIhMKEUdldEdlbmVzaXNSZXF1ZXN0IjkKEkdldEdlbmVzaXNSZXNwb25zZRIjCgdnZW5lc2lzGAEgASgLMhIuaGFyYm9yLnYxLkdlbmVzaXMiUAoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSDwoHd2FpdF9tcxgCIAEoDRIYChB0cmFuc2FjdGlvbnNfaGV4GAMgAygJImkKDFdhdGNoUmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSCwoDaWRzGAIgAygJEhQKDGhlYXJ0YmVhdF9tcxgDIAEoDRIPCgdjb21wYWN0GAQgASgIEg8KB2JhY2tsb2cYBSABKAgi/QEKCFByb2dyZXNzEhcKD2Fuc3dlcnNfcmVxdWVzdBgBIAEoCBIQCghhY2NlcHRlZBgCIAMoCRIkCghyZWZ1c2FscxgDIAMoCzISLmhhcmJvci52MS5SZWZ1c2FsEiUKCHJlY2VpcHRzGAQgAygLMhMuaGFyYm9yLnYxLlJlY2VpcHRzEg8KB2V4cGlyZWQYBSADKAkSDwoHdW5rbm93bhgGIAMoCRIOCgZoZWlnaHQYByABKAQSDwoHdGltZV9tcxgIIAEoBBITCgtjYXRjaGluZ191cBgJIAEoCBIPCgdkcm9wcGVkGAogAygJEhAKCHN0cmFuZGVkGAsgASgIIloKB1JlZnVzYWwSDQoFaW5kZXgYASABKA0SCgoCaWQYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZkZXRhaWwYBCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKA0ingEKCFJlY2VpcHRzEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchIoCgdyZXN1bHRzGAIgAygLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdBIPCgdpbmRleGVzGAMgAygNEhcKD2VuY29kZWRfcmVzdWx0cxgEIAMoDBITCgtqb2ludF9wcm9vZhgFIAEoDCI0ChVHZXRUcmFuc2FjdGlvblJlcXVlc3QSCgoCaWQYASABKAkSDwoHd2FpdF9tcxgCIAEoDSKpAQoWR2V0VHJhbnNhY3Rpb25SZXNwb25zZRIOCgZzdGF0dXMYASABKAkSKwoLdHJhbnNhY3Rpb24YAiABKAsyFi5oYXJib3IudjEuVHJhbnNhY3Rpb24SJwoGcmVzdWx0GAMgASgLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdBIpCgVibG9jaxgEIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIioQEKC1RyYW5zYWN0aW9uEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIRCglleHBpcnlfbXMYAyABKAQSDwoHbWF4X2ZlZRgEIAEoBBINCgVhZnRlchgFIAEoCRIMCgRtZW1vGAYgASgJEigKCm9wZXJhdGlvbnMYByADKAsyFC5oYXJib3IudjEuT3BlcmF0aW9uEgsKA3JhdxgIIAEoDCIxCglPcGVyYXRpb24SDAoEa2luZBgBIAEoCRIWCg5hcmd1bWVudHNfanNvbhgCIAEoCSI6Cg9TaW11bGF0ZVJlcXVlc3QSEwoLdHJhbnNhY3Rpb24YASABKAwSEgoKbWluX2hlaWdodBgCIAEoBCKCAQoQU2ltdWxhdGVSZXNwb25zZRIhCgZyZXN1bHQYASABKAsyES5oYXJib3IudjEuUmVzdWx0Eg8KB3JlZnVzYWwYAiABKAkSDwoHbWVzc2FnZRgDIAEoCRILCgNmZWUYBCABKAQSDAoEd29yaxgFIAEoBBIOCgZoZWlnaHQYBiABKAQiNAoSR2V0U3RhbmRpbmdSZXF1ZXN0Eg0KBW5vbmNlGAEgASgJEg8KB3dhaXRfbXMYAiABKA0ijQEKE0dldFN0YW5kaW5nUmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyEh4KBXRyYWlsGAIgAygLMg8uaGFyYm9yLnYxLlN0ZXASKwoLd2hlcmVhYm91dHMYAyADKAsyFi5oYXJib3IudjEuV2hlcmVhYm91dHMiJQoEU3RlcBIOCgZiZWZvcmUYASABKAwSDQoFYWZ0ZXIYAiABKAwiXgoLV2hlcmVhYm91dHMSCwoDa2V5GAEgASgJEg4KBmhlaWdodBgCIAEoBBINCgVyb3VuZBgDIAEoDRIQCgh1bmxvY2tlZBgEIAEoCBIRCglzaWduYXR1cmUYBSABKAwiRQoQR2V0SGVhZGVyUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEAoIc2luY2VfbXMYAiABKAQSDwoHd2FpdF9tcxgDIAEoDSI+ChFHZXRIZWFkZXJSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIiKwoUU3RyZWFtSGVhZGVyc1JlcXVlc3QSEwoLZnJvbV9oZWlnaHQYASABKAQiQgoVU3RyZWFtSGVhZGVyc1Jlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlciIlChNHZXRNaWxlc3RvbmVSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBCJQChRHZXRNaWxlc3RvbmVSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISDQoFcHJvb2YYAiABKAwiNAoTR2V0QW5jZXN0b3JzUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSDQoFY291bnQYAiABKA0iJwoUR2V0QW5jZXN0b3JzUmVzcG9uc2USDwoHaGVhZGVycxgBIAMoDCKHAQoQR2V0QmxvY2tzUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBBINCgVjb3VudBgCIAEoDRIRCgl3aXRoX2JvZHkYAyABKAgSFAoMd2l0aF9yZXN1bHRzGAQgASgIEg8KB3dhaXRfbXMYBSABKA0SFQoNa25vd25fc2lnbmVycxgGIAEoCSJMChFHZXRCbG9ja3NSZXNwb25zZRInCgZibG9ja3MYASADKAsyFy5oYXJib3IudjEuRW5jb2RlZEJsb2NrEg4KBmhlaWdodBgCIAEoBCJ/CgxFbmNvZGVkQmxvY2sSKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyEgwKBGJvZHkYAiABKAwSDwoHcmVzdWx0cxgDIAMoDBIlCgdzaWduZXJzGAQgAygLMhQuaGFyYm9yLnYxLlZhbGlkYXRvciJECg9HZXRCbG9ja1JlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhIKCmZyb21faW5kZXgYAiABKA0SDQoFY291bnQYAyABKA0i9gEKEEdldEJsb2NrUmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyEiwKDHRyYW5zYWN0aW9ucxgCIAMoCzIWLmhhcmJvci52MS5UcmFuc2FjdGlvbhIiCgdyZXN1bHRzGAMgAygLMhEuaGFyYm9yLnYxLlJlc3VsdBIgCgZldmVudHMYBCADKAsyEC5oYXJib3IudjEuRXZlbnQSKgoKYXR0ZW5kYW5jZRgFIAEoCzIWLmhhcmJvci52MS5DZXJ0aWZpY2F0ZRIXCg9kZWxpdmVyaWVzX2pzb24YBiADKAkiJgoUR2V0VmFsaWRhdG9yc1JlcXVlc3QSDgoGaGVpZ2h0GAEgASgEIlEKFUdldFZhbGlkYXRvcnNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKAoKdmFsaWRhdG9ycxgCIAMoCzIULmhhcmJvci52MS5WYWxpZGF0b3IiJQoUR2V0QXR0ZW5kYW5jZVJlcXVlc3QSDQoFY291bnQYASABKA0iagoVR2V0QXR0ZW5kYW5jZVJlc3BvbnNlEhMKC2Zyb21faGVpZ2h0GAEgASgEEhEKCXRvX2hlaWdodBgCIAEoBBIpCgp2YWxpZGF0b3JzGAMgAygLMhUuaGFyYm9yLnYxLkF0dGVuZGFuY2UiSAoKQXR0ZW5kYW5jZRIMCgRuYW1lGAEgASgJEgsKA2R1ZRgCIAEoDRIQCghhdHRlbmRlZBgDIAEoDRINCgVtYXJrcxgEIAEoCSJrCgxRdWVyeVJlcXVlc3QSDAoEbmFtZRgBIAEoCRIUCgxyZXF1ZXN0X2pzb24YAiABKAkSEgoKbWluX2hlaWdodBgDIAEoBBINCgVwcm92ZRgEIAEoCBIUCgxrbm93bl9oZWlnaHQYBSABKAQizAEKDVF1ZXJ5UmVzcG9uc2USEwoLYW5zd2VyX2pzb24YASABKAkSDwoHZmFpbHVyZRgCIAEoCRIOCgZkZXRhaWwYAyABKAkSDgoGaGVpZ2h0GAQgASgEEg8KB3RpbWVfbXMYBSABKAQSDQoFcHJvb2YYBiABKAwSKQoFYmxvY2sYByABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyEhQKDGxlYXNlX2VuZF9tcxgIIAEoBBIUCgxub2RlX3RpbWVfbXMYCSABKAQiTwoGQ3Vyc29yEg4KBmhlaWdodBgBIAEoBBINCgVpbmRleBgCIAEoDRIRCglsZWRnZXJfaWQYAyABKA0SEwoLb25fcHJvdmlkZXIYBCABKAgiWAoTU3RyZWFtRXZlbnRzUmVxdWVzdBIgCgVhZnRlchgBIAEoCzIRLmhhcmJvci52MS5DdXJzb3ISDwoHYWNjb3VudBgCIAEoCRIOCgZmb2xsb3cYAyABKAgiYQoUU3RyZWFtRXZlbnRzUmVzcG9uc2USJgoGZXZlbnRzGAEgAygLMhYuaGFyYm9yLnYxLlBsYWNlZEV2ZW50EiEKBmN1cnNvchgCIAEoCzIRLmhhcmJvci52MS5DdXJzb3IifAoLUGxhY2VkRXZlbnQSIQoGY3Vyc29yGAEgASgLMhEuaGFyYm9yLnYxLkN1cnNvchIPCgd0aW1lX21zGAIgASgEEgoKAmlkGAMgASgJEh8KBWV2ZW50GAQgASgLMhAuaGFyYm9yLnYxLkV2ZW50EgwKBG1lbW8YBSABKAkiTAoRR2V0SGlzdG9yeVJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCRITCgtmcm9tX2hlaWdodBgCIAEoBBIRCgl0b19oZWlnaHQYAyABKAQigAEKEkdldEhpc3RvcnlSZXNwb25zZRIXCg9vcGVuaW5nX2JhbGFuY2UYASABKAQSFQoNb3BlbmluZ19wcm9vZhgCIAEoDBInCgZibG9ja3MYAyADKAsyFy5oYXJib3IudjEuSGlzdG9yeUJsb2NrEhEKCXRvX2hlaWdodBgEIAEoBCJKCgxIaXN0b3J5QmxvY2sSJAoHcmVzdWx0cxgBIAEoCzITLmhhcmJvci52MS5SZWNlaXB0cxIUCgx0cmFuc2FjdGlvbnMYAiADKAwiLQoNR2V0TG9nUmVxdWVzdBINCgVhZnRlchgBIAEoBBINCgVjb3VudBgCIAEoDSJ0Cg5HZXRMb2dSZXNwb25zZRIhCgZiZWZvcmUYASABKAsyES5oYXJib3IudjEuTG9nRW5kEg8KB2VudHJpZXMYAiADKAwSHgoDZW5kGAMgASgLMhEuaGFyYm9yLnYxLkxvZ0VuZBIOCgZoZWlnaHQYBCABKAQiTAoTR2V0VHJhbnNmZXJzUmVxdWVzdBIUCgx0b19sZWRnZXJfaWQYASABKA0SDQoFYWZ0ZXIYAiABKAQSEAoIdG9fcnVsZXMYAyABKA0iVQoUR2V0VHJhbnNmZXJzUmVzcG9uc2USDAoEc2VudBgBIAEoBBIQCghyZWNlaXZlZBgCIAEoBBINCgVwcm9vZhgDIAEoDBIOCgZoZWlnaHQYBCABKAQiPwoPR2V0SW5ib3hSZXF1ZXN0EhYKDmZyb21fbGVkZ2VyX2lkGAEgASgNEhQKDHdpdGhfdHJ1c3RlZBgCIAEoCCLqAgoQR2V0SW5ib3hSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBBIeCgNsb2cYAyABKAsyES5oYXJib3IudjEuTG9nRW5kEhcKD21hdHVyZWRfdGhyb3VnaBgEIAEoBBIlCgd0cnVzdGVkGAUgAygLMhQuaGFyYm9yLnYxLlZhbGlkYXRvchITCgtvd25fdGltZV9tcxgGIAEoBBIlCghzZXR0aW5ncxgHIAEoCzITLmhhcmJvci52MS5TZXR0aW5ncxIXCg90YWtlc190cmFuc2ZlcnMYCCABKAgSGgoSdHJhbnNmZXJzX3JlY2VpdmVkGAkgASgEEhsKE3RyYW5zZmVyc19jb25maXJtZWQYCiABKAQSFQoNb3duX2xlZGdlcl9pZBgLIAEoDRINCgVydWxlcxgMIAEoDRIhChlhd2FpdHNfcHJvb2Zfb2ZfdHJhbnNmZXJzGA0gASgIIiIKDkRlbGl2ZXJSZXF1ZXN0EhAKCGRlbGl2ZXJ5GAEgASgMIiQKD0RlbGl2ZXJSZXNwb25zZRIRCglyZWR1bmRhbnQYASABKAgiUgoPV2FpdFR1cm5SZXF1ZXN0EhUKDXNlcnZlZF9oZWlnaHQYASABKAQSFwoPZXZpZGVuY2VfZGlnZXN0GAIgASgJEg8KB3dhaXRfbXMYAyABKA0ibQoQV2FpdFR1cm5SZXNwb25zZRIOCgZ3YW50ZWQYASABKAgSDgoGaGFsdGVkGAIgASgIEg4KBmhlaWdodBgDIAEoBBIQCghldmlkZW5jZRgEIAMoDBIXCg9ldmlkZW5jZV9kaWdlc3QYBSABKAkiMgoUUHV0Rmlyc3RTdGF0ZVJlcXVlc3QSDAoEcm9vdBgBIAEoCRIMCgRkYXRhGAIgASgMIhcKFVB1dEZpcnN0U3RhdGVSZXNwb25zZSIkChRHZXRGaXJzdFN0YXRlUmVxdWVzdBIMCgRyb290GAEgASgJIiUKFUdldEZpcnN0U3RhdGVSZXNwb25zZRIMCgRkYXRhGAEgASgMIjAKEFB1dE1vZHVsZVJlcXVlc3QSDgoGc2hhMjU2GAEgASgJEgwKBGRhdGEYAiABKAwiEwoRUHV0TW9kdWxlUmVzcG9uc2UiIgoQR2V0TW9kdWxlUmVxdWVzdBIOCgZzaGEyNTYYASABKAkiIQoRR2V0TW9kdWxlUmVzcG9uc2USDAoEZGF0YRgBIAEoDCIjCg1FeHBvcnRSZXF1ZXN0EhIKCm1pbl9oZWlnaHQYASABKAQiSQoORXhwb3J0UmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyEgwKBGRhdGEYAiABKAwyvxEKDUxlZGdlclNlcnZpY2USRgoJR2V0U3RhdHVzEhsuaGFyYm9yLnYxLkdldFN0YXR1c1JlcXVlc3QaHC5oYXJib3IudjEuR2V0U3RhdHVzUmVzcG9uc2USSQoKR2V0R2VuZXNpcxIcLmhhcmJvci52MS5HZXRHZW5lc2lzUmVxdWVzdBodLmhhcmJvci52MS5HZXRHZW5lc2lzUmVzcG9uc2USVQoOR2V0QXBwbGljYXRpb24SIC5oYXJib3IudjEuR2V0QXBwbGljYXRpb25SZXF1ZXN0GiEuaGFyYm9yLnYxLkdldEFwcGxpY2F0aW9uUmVzcG9uc2USNwoGU3VibWl0EhguaGFyYm9yLnYxLlN1Ym1pdFJlcXVlc3QaEy5oYXJib3IudjEuUHJvZ3Jlc3MSNwoFV2F0Y2gSFy5oYXJib3IudjEuV2F0Y2hSZXF1ZXN0GhMuaGFyYm9yLnYxLlByb2dyZXNzMAESPAoIUGlwZWxpbmUSFy5oYXJib3IudjEuV2F0Y2hSZXF1ZXN0GhMuaGFyYm9yLnYxLlByb2dyZXNzKAEwARJVCg5HZXRUcmFuc2FjdGlvbhIgLmhhcmJvci52MS5HZXRUcmFuc2FjdGlvblJlcXVlc3QaIS5oYXJib3IudjEuR2V0VHJhbnNhY3Rpb25SZXNwb25zZRJDCghTaW11bGF0ZRIaLmhhcmJvci52MS5TaW11bGF0ZVJlcXVlc3QaGy5oYXJib3IudjEuU2ltdWxhdGVSZXNwb25zZRJMCgtHZXRTdGFuZGluZxIdLmhhcmJvci52MS5HZXRTdGFuZGluZ1JlcXVlc3QaHi5oYXJib3IudjEuR2V0U3RhbmRpbmdSZXNwb25zZRJGCglHZXRIZWFkZXISGy5oYXJib3IudjEuR2V0SGVhZGVyUmVxdWVzdBocLmhhcmJvci52MS5HZXRIZWFkZXJSZXNwb25zZRJUCg1TdHJlYW1IZWFkZXJzEh8uaGFyYm9yLnYxLlN0cmVhbUhlYWRlcnNSZXF1ZXN0GiAuaGFyYm9yLnYxLlN0cmVhbUhlYWRlcnNSZXNwb25zZTABEk8KDEdldE1pbGVzdG9uZRIeLmhhcmJvci52MS5HZXRNaWxlc3RvbmVSZXF1ZXN0Gh8uaGFyYm9yLnYxLkdldE1pbGVzdG9uZVJlc3BvbnNlEk8KDEdldEFuY2VzdG9ycxIeLmhhcmJvci52MS5HZXRBbmNlc3RvcnNSZXF1ZXN0Gh8uaGFyYm9yLnYxLkdldEFuY2VzdG9yc1Jlc3BvbnNlEkYKCUdldEJsb2NrcxIbLmhhcmJvci52MS5HZXRCbG9ja3NSZXF1ZXN0GhwuaGFyYm9yLnYxLkdldEJsb2Nrc1Jlc3BvbnNlEkMKCEdldEJsb2NrEhouaGFyYm9yLnYxLkdldEJsb2NrUmVxdWVzdBobLmhhcmJvci52MS5HZXRCbG9ja1Jlc3BvbnNlElIKDUdldFZhbGlkYXRvcnMSHy5oYXJib3IudjEuR2V0VmFsaWRhdG9yc1JlcXVlc3QaIC5oYXJib3IudjEuR2V0VmFsaWRhdG9yc1Jlc3BvbnNlElIKDUdldEF0dGVuZGFuY2USHy5oYXJib3IudjEuR2V0QXR0ZW5kYW5jZVJlcXVlc3QaIC5oYXJib3IudjEuR2V0QXR0ZW5kYW5jZVJlc3BvbnNlEjoKBVF1ZXJ5EhcuaGFyYm9yLnYxLlF1ZXJ5UmVxdWVzdBoYLmhhcmJvci52MS5RdWVyeVJlc3BvbnNlElEKDFN0cmVhbUV2ZW50cxIeLmhhcmJvci52MS5TdHJlYW1FdmVudHNSZXF1ZXN0Gh8uaGFyYm9yLnYxLlN0cmVhbUV2ZW50c1Jlc3BvbnNlMAESSQoKR2V0SGlzdG9yeRIcLmhhcmJvci52MS5HZXRIaXN0b3J5UmVxdWVzdBodLmhhcmJvci52MS5HZXRIaXN0b3J5UmVzcG9uc2USPQoGR2V0TG9nEhguaGFyYm9yLnYxLkdldExvZ1JlcXVlc3QaGS5oYXJib3IudjEuR2V0TG9nUmVzcG9uc2USTwoMR2V0VHJhbnNmZXJzEh4uaGFyYm9yLnYxLkdldFRyYW5zZmVyc1JlcXVlc3QaHy5oYXJib3IudjEuR2V0VHJhbnNmZXJzUmVzcG9uc2USQwoIR2V0SW5ib3gSGi5oYXJib3IudjEuR2V0SW5ib3hSZXF1ZXN0GhsuaGFyYm9yLnYxLkdldEluYm94UmVzcG9uc2USQAoHRGVsaXZlchIZLmhhcmJvci52MS5EZWxpdmVyUmVxdWVzdBoaLmhhcmJvci52MS5EZWxpdmVyUmVzcG9uc2USQwoIV2FpdFR1cm4SGi5oYXJib3IudjEuV2FpdFR1cm5SZXF1ZXN0GhsuaGFyYm9yLnYxLldhaXRUdXJuUmVzcG9uc2USVAoNUHV0Rmlyc3RTdGF0ZRIfLmhhcmJvci52MS5QdXRGaXJzdFN0YXRlUmVxdWVzdBogLmhhcmJvci52MS5QdXRGaXJzdFN0YXRlUmVzcG9uc2UoARJUCg1HZXRGaXJzdFN0YXRlEh8uaGFyYm9yLnYxLkdldEZpcnN0U3RhdGVSZXF1ZXN0GiAuaGFyYm9yLnYxLkdldEZpcnN0U3RhdGVSZXNwb25zZTABEkgKCVB1dE1vZHVsZRIbLmhhcmJvci52MS5QdXRNb2R1bGVSZXF1ZXN0GhwuaGFyYm9yLnYxLlB1dE1vZHVsZVJlc3BvbnNlKAESSAoJR2V0TW9kdWxlEhsuaGFyYm9yLnYxLkdldE1vZHVsZVJlcXVlc3QaHC5oYXJib3IudjEuR2V0TW9kdWxlUmVzcG9uc2UwARI/CgZFeHBvcnQSGC5oYXJib3IudjEuRXhwb3J0UmVxdWVzdBoZLmhhcmJvci52MS5FeHBvcnRSZXNwb25zZTABQhVaE2hhcmJvci9hcGkvaGFyYm9ydjFiBnByb3RvMw", [file_harbor_v1_chain]);
 
 /**
  * @generated from message harbor.v1.GetStatusRequest
@@ -794,6 +794,84 @@ export const OperationSchema: GenMessage<Operation> = /*@__PURE__*/
   messageDesc(file_harbor_v1_ledger, 17);
 
 /**
+ * @generated from message harbor.v1.SimulateRequest
+ */
+export type SimulateRequest = Message<"harbor.v1.SimulateRequest"> & {
+  /**
+   * No signature is checked. Put zeros in their place, or the node could have the transaction saved.
+   *
+   * @generated from field: bytes transaction = 1;
+   */
+  transaction: Uint8Array;
+
+  /**
+   * As in a query.
+   *
+   * @generated from field: uint64 min_height = 2;
+   */
+  minHeight: bigint;
+};
+
+/**
+ * Describes the message harbor.v1.SimulateRequest.
+ * Use `create(SimulateRequestSchema)` to create a new message.
+ */
+export const SimulateRequestSchema: GenMessage<SimulateRequest> = /*@__PURE__*/
+  messageDesc(file_harbor_v1_ledger, 18);
+
+/**
+ * @generated from message harbor.v1.SimulateResponse
+ */
+export type SimulateResponse = Message<"harbor.v1.SimulateResponse"> & {
+  /**
+   * Either what a block would record, or the code with which nodes would refuse the transaction.
+   *
+   * @generated from field: harbor.v1.Result result = 1;
+   */
+  result?: Result | undefined;
+
+  /**
+   * @generated from field: string refusal = 2;
+   */
+  refusal: string;
+
+  /**
+   * Explains a failure or a refusal, in at most 1,000 characters.
+   *
+   * @generated from field: string message = 3;
+   */
+  message: string;
+
+  /**
+   * All that would be charged, with the price of state.
+   *
+   * @generated from field: uint64 fee = 4;
+   */
+  fee: bigint;
+
+  /**
+   * Out of the 4,000 units that one transaction may use.
+   *
+   * @generated from field: uint64 work = 5;
+   */
+  work: bigint;
+
+  /**
+   * The block whose state it ran on.
+   *
+   * @generated from field: uint64 height = 6;
+   */
+  height: bigint;
+};
+
+/**
+ * Describes the message harbor.v1.SimulateResponse.
+ * Use `create(SimulateResponseSchema)` to create a new message.
+ */
+export const SimulateResponseSchema: GenMessage<SimulateResponse> = /*@__PURE__*/
+  messageDesc(file_harbor_v1_ledger, 19);
+
+/**
  * @generated from message harbor.v1.GetStandingRequest
  */
 export type GetStandingRequest = Message<"harbor.v1.GetStandingRequest"> & {
@@ -817,7 +895,7 @@ export type GetStandingRequest = Message<"harbor.v1.GetStandingRequest"> & {
  * Use `create(GetStandingRequestSchema)` to create a new message.
  */
 export const GetStandingRequestSchema: GenMessage<GetStandingRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 18);
+  messageDesc(file_harbor_v1_ledger, 20);
 
 /**
  * A proof that no block above this one was final when the nonce was drawn. docs/api.md says how to check it.
@@ -848,7 +926,7 @@ export type GetStandingResponse = Message<"harbor.v1.GetStandingResponse"> & {
  * Use `create(GetStandingResponseSchema)` to create a new message.
  */
 export const GetStandingResponseSchema: GenMessage<GetStandingResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 19);
+  messageDesc(file_harbor_v1_ledger, 21);
 
 /**
  * Turns a hash x into SHA-256(before, x, after).
@@ -872,7 +950,7 @@ export type Step = Message<"harbor.v1.Step"> & {
  * Use `create(StepSchema)` to create a new message.
  */
 export const StepSchema: GenMessage<Step> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 20);
+  messageDesc(file_harbor_v1_ledger, 22);
 
 /**
  * A validator's signed word of how far it had got when it saw a nonce.
@@ -913,7 +991,7 @@ export type Whereabouts = Message<"harbor.v1.Whereabouts"> & {
  * Use `create(WhereaboutsSchema)` to create a new message.
  */
 export const WhereaboutsSchema: GenMessage<Whereabouts> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 21);
+  messageDesc(file_harbor_v1_ledger, 23);
 
 /**
  * @generated from message harbor.v1.GetHeaderRequest
@@ -946,7 +1024,7 @@ export type GetHeaderRequest = Message<"harbor.v1.GetHeaderRequest"> & {
  * Use `create(GetHeaderRequestSchema)` to create a new message.
  */
 export const GetHeaderRequestSchema: GenMessage<GetHeaderRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 22);
+  messageDesc(file_harbor_v1_ledger, 24);
 
 /**
  * @generated from message harbor.v1.GetHeaderResponse
@@ -963,7 +1041,7 @@ export type GetHeaderResponse = Message<"harbor.v1.GetHeaderResponse"> & {
  * Use `create(GetHeaderResponseSchema)` to create a new message.
  */
 export const GetHeaderResponseSchema: GenMessage<GetHeaderResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 23);
+  messageDesc(file_harbor_v1_ledger, 25);
 
 /**
  * @generated from message harbor.v1.StreamHeadersRequest
@@ -982,7 +1060,7 @@ export type StreamHeadersRequest = Message<"harbor.v1.StreamHeadersRequest"> & {
  * Use `create(StreamHeadersRequestSchema)` to create a new message.
  */
 export const StreamHeadersRequestSchema: GenMessage<StreamHeadersRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 24);
+  messageDesc(file_harbor_v1_ledger, 26);
 
 /**
  * @generated from message harbor.v1.StreamHeadersResponse
@@ -999,7 +1077,7 @@ export type StreamHeadersResponse = Message<"harbor.v1.StreamHeadersResponse"> &
  * Use `create(StreamHeadersResponseSchema)` to create a new message.
  */
 export const StreamHeadersResponseSchema: GenMessage<StreamHeadersResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 25);
+  messageDesc(file_harbor_v1_ledger, 27);
 
 /**
  * @generated from message harbor.v1.GetMilestoneRequest
@@ -1016,7 +1094,7 @@ export type GetMilestoneRequest = Message<"harbor.v1.GetMilestoneRequest"> & {
  * Use `create(GetMilestoneRequestSchema)` to create a new message.
  */
 export const GetMilestoneRequestSchema: GenMessage<GetMilestoneRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 26);
+  messageDesc(file_harbor_v1_ledger, 28);
 
 /**
  * A milestone is the hash of an old header, which the state keeps. GetAncestors leads from there,
@@ -1043,7 +1121,7 @@ export type GetMilestoneResponse = Message<"harbor.v1.GetMilestoneResponse"> & {
  * Use `create(GetMilestoneResponseSchema)` to create a new message.
  */
 export const GetMilestoneResponseSchema: GenMessage<GetMilestoneResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 27);
+  messageDesc(file_harbor_v1_ledger, 29);
 
 /**
  * @generated from message harbor.v1.GetAncestorsRequest
@@ -1067,7 +1145,7 @@ export type GetAncestorsRequest = Message<"harbor.v1.GetAncestorsRequest"> & {
  * Use `create(GetAncestorsRequestSchema)` to create a new message.
  */
 export const GetAncestorsRequestSchema: GenMessage<GetAncestorsRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 28);
+  messageDesc(file_harbor_v1_ledger, 30);
 
 /**
  * @generated from message harbor.v1.GetAncestorsResponse
@@ -1086,7 +1164,7 @@ export type GetAncestorsResponse = Message<"harbor.v1.GetAncestorsResponse"> & {
  * Use `create(GetAncestorsResponseSchema)` to create a new message.
  */
 export const GetAncestorsResponseSchema: GenMessage<GetAncestorsResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 29);
+  messageDesc(file_harbor_v1_ledger, 31);
 
 /**
  * @generated from message harbor.v1.GetBlocksRequest
@@ -1136,7 +1214,7 @@ export type GetBlocksRequest = Message<"harbor.v1.GetBlocksRequest"> & {
  * Use `create(GetBlocksRequestSchema)` to create a new message.
  */
 export const GetBlocksRequestSchema: GenMessage<GetBlocksRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 30);
+  messageDesc(file_harbor_v1_ledger, 32);
 
 /**
  * @generated from message harbor.v1.GetBlocksResponse
@@ -1160,7 +1238,7 @@ export type GetBlocksResponse = Message<"harbor.v1.GetBlocksResponse"> & {
  * Use `create(GetBlocksResponseSchema)` to create a new message.
  */
 export const GetBlocksResponseSchema: GenMessage<GetBlocksResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 31);
+  messageDesc(file_harbor_v1_ledger, 33);
 
 /**
  * @generated from message harbor.v1.EncodedBlock
@@ -1198,7 +1276,7 @@ export type EncodedBlock = Message<"harbor.v1.EncodedBlock"> & {
  * Use `create(EncodedBlockSchema)` to create a new message.
  */
 export const EncodedBlockSchema: GenMessage<EncodedBlock> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 32);
+  messageDesc(file_harbor_v1_ledger, 34);
 
 /**
  * @generated from message harbor.v1.GetBlockRequest
@@ -1229,7 +1307,7 @@ export type GetBlockRequest = Message<"harbor.v1.GetBlockRequest"> & {
  * Use `create(GetBlockRequestSchema)` to create a new message.
  */
 export const GetBlockRequestSchema: GenMessage<GetBlockRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 33);
+  messageDesc(file_harbor_v1_ledger, 35);
 
 /**
  * @generated from message harbor.v1.GetBlockResponse
@@ -1279,7 +1357,7 @@ export type GetBlockResponse = Message<"harbor.v1.GetBlockResponse"> & {
  * Use `create(GetBlockResponseSchema)` to create a new message.
  */
 export const GetBlockResponseSchema: GenMessage<GetBlockResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 34);
+  messageDesc(file_harbor_v1_ledger, 36);
 
 /**
  * @generated from message harbor.v1.GetValidatorsRequest
@@ -1298,7 +1376,7 @@ export type GetValidatorsRequest = Message<"harbor.v1.GetValidatorsRequest"> & {
  * Use `create(GetValidatorsRequestSchema)` to create a new message.
  */
 export const GetValidatorsRequestSchema: GenMessage<GetValidatorsRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 35);
+  messageDesc(file_harbor_v1_ledger, 37);
 
 /**
  * @generated from message harbor.v1.GetValidatorsResponse
@@ -1322,7 +1400,7 @@ export type GetValidatorsResponse = Message<"harbor.v1.GetValidatorsResponse"> &
  * Use `create(GetValidatorsResponseSchema)` to create a new message.
  */
 export const GetValidatorsResponseSchema: GenMessage<GetValidatorsResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 36);
+  messageDesc(file_harbor_v1_ledger, 38);
 
 /**
  * @generated from message harbor.v1.GetAttendanceRequest
@@ -1341,7 +1419,7 @@ export type GetAttendanceRequest = Message<"harbor.v1.GetAttendanceRequest"> & {
  * Use `create(GetAttendanceRequestSchema)` to create a new message.
  */
 export const GetAttendanceRequestSchema: GenMessage<GetAttendanceRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 37);
+  messageDesc(file_harbor_v1_ledger, 39);
 
 /**
  * @generated from message harbor.v1.GetAttendanceResponse
@@ -1370,7 +1448,7 @@ export type GetAttendanceResponse = Message<"harbor.v1.GetAttendanceResponse"> &
  * Use `create(GetAttendanceResponseSchema)` to create a new message.
  */
 export const GetAttendanceResponseSchema: GenMessage<GetAttendanceResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 38);
+  messageDesc(file_harbor_v1_ledger, 40);
 
 /**
  * @generated from message harbor.v1.Attendance
@@ -1406,7 +1484,7 @@ export type Attendance = Message<"harbor.v1.Attendance"> & {
  * Use `create(AttendanceSchema)` to create a new message.
  */
 export const AttendanceSchema: GenMessage<Attendance> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 39);
+  messageDesc(file_harbor_v1_ledger, 41);
 
 /**
  * @generated from message harbor.v1.QueryRequest
@@ -1449,7 +1527,7 @@ export type QueryRequest = Message<"harbor.v1.QueryRequest"> & {
  * Use `create(QueryRequestSchema)` to create a new message.
  */
 export const QueryRequestSchema: GenMessage<QueryRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 40);
+  messageDesc(file_harbor_v1_ledger, 42);
 
 /**
  * @generated from message harbor.v1.QueryResponse
@@ -1511,7 +1589,7 @@ export type QueryResponse = Message<"harbor.v1.QueryResponse"> & {
  * Use `create(QueryResponseSchema)` to create a new message.
  */
 export const QueryResponseSchema: GenMessage<QueryResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 41);
+  messageDesc(file_harbor_v1_ledger, 43);
 
 /**
  * A place in the stream of events: after every earlier block, and after the first `index` events
@@ -1551,7 +1629,7 @@ export type Cursor = Message<"harbor.v1.Cursor"> & {
  * Use `create(CursorSchema)` to create a new message.
  */
 export const CursorSchema: GenMessage<Cursor> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 42);
+  messageDesc(file_harbor_v1_ledger, 44);
 
 /**
  * @generated from message harbor.v1.StreamEventsRequest
@@ -1582,7 +1660,7 @@ export type StreamEventsRequest = Message<"harbor.v1.StreamEventsRequest"> & {
  * Use `create(StreamEventsRequestSchema)` to create a new message.
  */
 export const StreamEventsRequestSchema: GenMessage<StreamEventsRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 43);
+  messageDesc(file_harbor_v1_ledger, 45);
 
 /**
  * @generated from message harbor.v1.StreamEventsResponse
@@ -1606,7 +1684,7 @@ export type StreamEventsResponse = Message<"harbor.v1.StreamEventsResponse"> & {
  * Use `create(StreamEventsResponseSchema)` to create a new message.
  */
 export const StreamEventsResponseSchema: GenMessage<StreamEventsResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 44);
+  messageDesc(file_harbor_v1_ledger, 46);
 
 /**
  * @generated from message harbor.v1.PlacedEvent
@@ -1649,7 +1727,7 @@ export type PlacedEvent = Message<"harbor.v1.PlacedEvent"> & {
  * Use `create(PlacedEventSchema)` to create a new message.
  */
 export const PlacedEventSchema: GenMessage<PlacedEvent> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 45);
+  messageDesc(file_harbor_v1_ledger, 47);
 
 /**
  * @generated from message harbor.v1.GetHistoryRequest
@@ -1678,7 +1756,7 @@ export type GetHistoryRequest = Message<"harbor.v1.GetHistoryRequest"> & {
  * Use `create(GetHistoryRequestSchema)` to create a new message.
  */
 export const GetHistoryRequestSchema: GenMessage<GetHistoryRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 46);
+  messageDesc(file_harbor_v1_ledger, 48);
 
 /**
  * @generated from message harbor.v1.GetHistoryResponse
@@ -1715,7 +1793,7 @@ export type GetHistoryResponse = Message<"harbor.v1.GetHistoryResponse"> & {
  * Use `create(GetHistoryResponseSchema)` to create a new message.
  */
 export const GetHistoryResponseSchema: GenMessage<GetHistoryResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 47);
+  messageDesc(file_harbor_v1_ledger, 49);
 
 /**
  * @generated from message harbor.v1.HistoryBlock
@@ -1741,7 +1819,7 @@ export type HistoryBlock = Message<"harbor.v1.HistoryBlock"> & {
  * Use `create(HistoryBlockSchema)` to create a new message.
  */
 export const HistoryBlockSchema: GenMessage<HistoryBlock> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 48);
+  messageDesc(file_harbor_v1_ledger, 50);
 
 /**
  * @generated from message harbor.v1.GetLogRequest
@@ -1767,7 +1845,7 @@ export type GetLogRequest = Message<"harbor.v1.GetLogRequest"> & {
  * Use `create(GetLogRequestSchema)` to create a new message.
  */
 export const GetLogRequestSchema: GenMessage<GetLogRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 49);
+  messageDesc(file_harbor_v1_ledger, 51);
 
 /**
  * @generated from message harbor.v1.GetLogResponse
@@ -1805,7 +1883,7 @@ export type GetLogResponse = Message<"harbor.v1.GetLogResponse"> & {
  * Use `create(GetLogResponseSchema)` to create a new message.
  */
 export const GetLogResponseSchema: GenMessage<GetLogResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 50);
+  messageDesc(file_harbor_v1_ledger, 52);
 
 /**
  * @generated from message harbor.v1.GetTransfersRequest
@@ -1836,7 +1914,7 @@ export type GetTransfersRequest = Message<"harbor.v1.GetTransfersRequest"> & {
  * Use `create(GetTransfersRequestSchema)` to create a new message.
  */
 export const GetTransfersRequestSchema: GenMessage<GetTransfersRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 51);
+  messageDesc(file_harbor_v1_ledger, 53);
 
 /**
  * @generated from message harbor.v1.GetTransfersResponse
@@ -1873,7 +1951,7 @@ export type GetTransfersResponse = Message<"harbor.v1.GetTransfersResponse"> & {
  * Use `create(GetTransfersResponseSchema)` to create a new message.
  */
 export const GetTransfersResponseSchema: GenMessage<GetTransfersResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 52);
+  messageDesc(file_harbor_v1_ledger, 54);
 
 /**
  * @generated from message harbor.v1.GetInboxRequest
@@ -1897,7 +1975,7 @@ export type GetInboxRequest = Message<"harbor.v1.GetInboxRequest"> & {
  * Use `create(GetInboxRequestSchema)` to create a new message.
  */
 export const GetInboxRequestSchema: GenMessage<GetInboxRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 53);
+  messageDesc(file_harbor_v1_ledger, 55);
 
 /**
  * @generated from message harbor.v1.GetInboxResponse
@@ -1989,7 +2067,7 @@ export type GetInboxResponse = Message<"harbor.v1.GetInboxResponse"> & {
  * Use `create(GetInboxResponseSchema)` to create a new message.
  */
 export const GetInboxResponseSchema: GenMessage<GetInboxResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 54);
+  messageDesc(file_harbor_v1_ledger, 56);
 
 /**
  * @generated from message harbor.v1.DeliverRequest
@@ -2008,7 +2086,7 @@ export type DeliverRequest = Message<"harbor.v1.DeliverRequest"> & {
  * Use `create(DeliverRequestSchema)` to create a new message.
  */
 export const DeliverRequestSchema: GenMessage<DeliverRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 55);
+  messageDesc(file_harbor_v1_ledger, 57);
 
 /**
  * @generated from message harbor.v1.DeliverResponse
@@ -2027,7 +2105,7 @@ export type DeliverResponse = Message<"harbor.v1.DeliverResponse"> & {
  * Use `create(DeliverResponseSchema)` to create a new message.
  */
 export const DeliverResponseSchema: GenMessage<DeliverResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 56);
+  messageDesc(file_harbor_v1_ledger, 58);
 
 /**
  * The call returns once the node wants packets for a block above served_height, or its evidence
@@ -2059,7 +2137,7 @@ export type WaitTurnRequest = Message<"harbor.v1.WaitTurnRequest"> & {
  * Use `create(WaitTurnRequestSchema)` to create a new message.
  */
 export const WaitTurnRequestSchema: GenMessage<WaitTurnRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 57);
+  messageDesc(file_harbor_v1_ledger, 59);
 
 /**
  * @generated from message harbor.v1.WaitTurnResponse
@@ -2104,7 +2182,7 @@ export type WaitTurnResponse = Message<"harbor.v1.WaitTurnResponse"> & {
  * Use `create(WaitTurnResponseSchema)` to create a new message.
  */
 export const WaitTurnResponseSchema: GenMessage<WaitTurnResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 58);
+  messageDesc(file_harbor_v1_ledger, 60);
 
 /**
  * @generated from message harbor.v1.PutFirstStateRequest
@@ -2130,7 +2208,7 @@ export type PutFirstStateRequest = Message<"harbor.v1.PutFirstStateRequest"> & {
  * Use `create(PutFirstStateRequestSchema)` to create a new message.
  */
 export const PutFirstStateRequestSchema: GenMessage<PutFirstStateRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 59);
+  messageDesc(file_harbor_v1_ledger, 61);
 
 /**
  * @generated from message harbor.v1.PutFirstStateResponse
@@ -2143,7 +2221,7 @@ export type PutFirstStateResponse = Message<"harbor.v1.PutFirstStateResponse"> &
  * Use `create(PutFirstStateResponseSchema)` to create a new message.
  */
 export const PutFirstStateResponseSchema: GenMessage<PutFirstStateResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 60);
+  messageDesc(file_harbor_v1_ledger, 62);
 
 /**
  * @generated from message harbor.v1.GetFirstStateRequest
@@ -2160,7 +2238,7 @@ export type GetFirstStateRequest = Message<"harbor.v1.GetFirstStateRequest"> & {
  * Use `create(GetFirstStateRequestSchema)` to create a new message.
  */
 export const GetFirstStateRequestSchema: GenMessage<GetFirstStateRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 61);
+  messageDesc(file_harbor_v1_ledger, 63);
 
 /**
  * @generated from message harbor.v1.GetFirstStateResponse
@@ -2179,7 +2257,7 @@ export type GetFirstStateResponse = Message<"harbor.v1.GetFirstStateResponse"> &
  * Use `create(GetFirstStateResponseSchema)` to create a new message.
  */
 export const GetFirstStateResponseSchema: GenMessage<GetFirstStateResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 62);
+  messageDesc(file_harbor_v1_ledger, 64);
 
 /**
  * @generated from message harbor.v1.PutModuleRequest
@@ -2205,7 +2283,7 @@ export type PutModuleRequest = Message<"harbor.v1.PutModuleRequest"> & {
  * Use `create(PutModuleRequestSchema)` to create a new message.
  */
 export const PutModuleRequestSchema: GenMessage<PutModuleRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 63);
+  messageDesc(file_harbor_v1_ledger, 65);
 
 /**
  * @generated from message harbor.v1.PutModuleResponse
@@ -2218,7 +2296,7 @@ export type PutModuleResponse = Message<"harbor.v1.PutModuleResponse"> & {
  * Use `create(PutModuleResponseSchema)` to create a new message.
  */
 export const PutModuleResponseSchema: GenMessage<PutModuleResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 64);
+  messageDesc(file_harbor_v1_ledger, 66);
 
 /**
  * @generated from message harbor.v1.GetModuleRequest
@@ -2235,7 +2313,7 @@ export type GetModuleRequest = Message<"harbor.v1.GetModuleRequest"> & {
  * Use `create(GetModuleRequestSchema)` to create a new message.
  */
 export const GetModuleRequestSchema: GenMessage<GetModuleRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 65);
+  messageDesc(file_harbor_v1_ledger, 67);
 
 /**
  * @generated from message harbor.v1.GetModuleResponse
@@ -2254,7 +2332,7 @@ export type GetModuleResponse = Message<"harbor.v1.GetModuleResponse"> & {
  * Use `create(GetModuleResponseSchema)` to create a new message.
  */
 export const GetModuleResponseSchema: GenMessage<GetModuleResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 66);
+  messageDesc(file_harbor_v1_ledger, 68);
 
 /**
  * A node answers with the state after the last block that it holds, whether or not it is current.
@@ -2275,7 +2353,7 @@ export type ExportRequest = Message<"harbor.v1.ExportRequest"> & {
  * Use `create(ExportRequestSchema)` to create a new message.
  */
 export const ExportRequestSchema: GenMessage<ExportRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 67);
+  messageDesc(file_harbor_v1_ledger, 69);
 
 /**
  * @generated from message harbor.v1.ExportResponse
@@ -2301,7 +2379,7 @@ export type ExportResponse = Message<"harbor.v1.ExportResponse"> & {
  * Use `create(ExportResponseSchema)` to create a new message.
  */
 export const ExportResponseSchema: GenMessage<ExportResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 68);
+  messageDesc(file_harbor_v1_ledger, 70);
 
 /**
  * Every node of every ledger serves this. None of it is administrative.
@@ -2378,6 +2456,16 @@ export const LedgerService: GenService<{
     methodKind: "unary";
     input: typeof GetTransactionRequestSchema;
     output: typeof GetTransactionResponseSchema;
+  },
+  /**
+   * What a transaction would do in the next block. It changes nothing, and is not proven.
+   *
+   * @generated from rpc harbor.v1.LedgerService.Simulate
+   */
+  simulate: {
+    methodKind: "unary";
+    input: typeof SimulateRequestSchema;
+    output: typeof SimulateResponseSchema;
   },
   /**
    * Proves which block is the newest, as of a nonce that the caller has just drawn.

@@ -1,0 +1,100 @@
+package ledger
+
+import (
+	"errors"
+
+	"harbor/app"
+	"harbor/chain"
+)
+
+// apply runs a transaction. An error means that the block may not hold it, and nothing has changed.
+func (x *execution) apply(tx decodedTx) error {
+	switch {
+	case !x.withinLease():
+		return errors.New("the block holds a transaction past the lease")
+	case !x.used.HasRoom(x.role.Rules, len(tx.Raw)):
+		return errBlockFull
+	}
+	if _, saved := x.outcomeOf(&tx.ID); saved {
+		return errRepeated
+	}
+	var failure error
+	if tx.After != nil {
+		if succeeded, saved := x.outcomeOf(tx.After); !saved {
+			return errAfterMissing
+		} else if !succeeded {
+			failure = app.ErrAfterFailed
+		}
+	}
+	failure, refusal := x.perform(tx, failure)
+	if refusal != nil {
+		return refusal
+	}
+	x.used.ResultBytes += x.results.add(new(x.resultOf(tx.Tx, failure)))
+	x.used.Txs, x.used.TxBytes = x.used.Txs+1, x.used.TxBytes+len(tx.Raw)
+	x.body.Txs = append(x.body.Txs, tx.Raw)
+	x.encoded.Add(tx.Raw)
+	x.saved.add(savedTx{tx.ID, failure == nil}, x.app.Time)
+	if len(x.body.Txs)%savedPerPart == 0 {
+		x.saved.storeLastPart(x.own)
+	}
+	return nil
+}
+
+// perform charges for a transaction, and runs it unless it has failed already. After a refusal nothing has changed.
+func (x *execution) perform(tx decodedTx, earlier error) (failure, refusal error) {
+	if refusal = x.head.check(&x.role.View, tx); refusal != nil {
+		if earlier == nil && x.forgives(&x.role.View, tx.Tx, refusal) && x.succeedsUnpaid(tx) {
+			return nil, nil
+		}
+		return nil, refusal
+	}
+	if refusal = x.takeCharge(tx.Tx); refusal != nil || earlier != nil {
+		return earlier, refusal
+	}
+	return x.applySteps(tx), nil
+}
+
+// resultOf takes the events of the transaction that has just run.
+func (x *execution) resultOf(tx *chain.Tx, failure error) chain.Result {
+	events := x.run.TakeEvents()
+	if tx.Memo != "" && x.role.Rules >= chain.StrictRules {
+		events = append(events, chain.Event{Kind: chain.EventHasMemo})
+	}
+	return chain.Result{Tx: tx.ID, Failure: app.FailureCode(failure), Events: events}
+}
+
+func (x *execution) takeCharge(tx *chain.Tx) error {
+	if err := x.run.PayFee(x.role.Context, tx.Sender, x.feeAccount(), x.head.Terms.Fee); err != nil {
+		return err
+	}
+	if price := x.room.priceOf(len(tx.Raw)); price > 0 {
+		// The check has seen the funds, so this cannot fail.
+		_ = x.run.PayPrice(x.role.Context, tx.Sender, price)
+	}
+	x.charged += x.head.chargeFor(tx)
+	return nil
+}
+
+func (x *execution) feeAccount() chain.Address {
+	if x.role.Rules < chain.AssetRules {
+		return x.leader.Operator
+	}
+	return chain.FeePool
+}
+
+func (x *execution) applySteps(tx decodedTx) error {
+	failure := x.runApplication(tx.Sender, app.TxWork, func(c *app.Context) error {
+		app.ChargeDecoding(c, tx.steps)
+		before := x.run.Growth()
+		for i, step := range tx.steps {
+			x.watched.begin(partApply, &tx.Operations[i].Kind)
+			if err := step.Apply(c); err != nil {
+				return err
+			}
+		}
+		return x.chargeGrowth(tx, x.run.Growth()-before)
+	})
+	x.watched.report(failure)
+	return failure
+}

@@ -1,0 +1,61 @@
+package queryprocess
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/engine"
+	"harbor/internal/ledger"
+)
+
+// PreviewName stands for previews wherever queries go by their names. No query can have it.
+const PreviewName = "(preview)"
+
+// previewLimit ends a handler that loops, before the node would give up on it and refuse all other previews.
+const previewLimit = 4 * time.Second
+
+// ErrTooSlow means that a preview was ended.
+var ErrTooSlow = fmt.Errorf("the transaction does not finish within %v, so either its handler loops or this node is too busy", previewLimit)
+
+// Preview is ledger.Preview, run where Answer would run a query.
+func (p *Pool) Preview(rules ledger.Rules, state app.Reader, setting ledger.Setting, raw []byte) (*harborv1.SimulateResponse, error) {
+	if !IsBuilders(rules.Application) {
+		return forecast(rules, state, setting, raw), nil
+	}
+	began := time.Now()
+	answer, err := p.ask(call{Task: preview, Application: rules.Application.Name, Name: PreviewName, Request: raw, Setting: setting}, state)
+	if err != nil && time.Since(began) >= previewLimit {
+		return nil, ErrTooSlow
+	} else if err != nil {
+		return nil, err
+	}
+	response := new(harborv1.SimulateResponse)
+	return response, proto.Unmarshal(answer, response)
+}
+
+func forecast(rules ledger.Rules, state app.Reader, setting ledger.Setting, raw []byte) *harborv1.SimulateResponse {
+	response := new(harborv1.SimulateResponse)
+	var f *ledger.Forecast
+	tx, err := chain.ParseTx(setting.Moment.Network, raw)
+	if err == nil {
+		f, err = ledger.Preview(rules, state, setting, tx)
+	}
+	if err != nil {
+		response.Refusal, response.Message = engine.RefusalCode(err), shortText(err.Error())
+	} else {
+		response.Result, response.Message, response.Fee, response.Work = api.Result(&f.Result), shortText(f.Message), f.Fee, f.Work
+	}
+	return response
+}
+
+// shortText is for what an application wrote, which need be neither short nor UTF-8.
+func shortText(text string) string {
+	return strings.ToValidUTF8(fmt.Sprintf("%.1000s", text), "\uFFFD")
+}
