@@ -39,6 +39,8 @@ const Namespace = "a/"
 // A Moment is the block that is being run, or whose state is being read.
 type Moment struct {
 	chain.Domain
+	// Height counts turns, which come once in each block interval. It is the block's height unless the ledger has had
+	// quick blocks. Those share the Height of the full block that follows them.
 	Height uint64
 	Time   chain.Time
 	// Version is the version of the application's rules that is in force. It is 0 in a query.

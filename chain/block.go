@@ -51,8 +51,8 @@ func (h *Header) CommitsTo(results [][]byte) bool {
 
 // A Body is a block's content.
 type Body struct {
-	// Attendance is a commit certificate of the parent with every signature that the leader got.
-	// The first block has none.
+	// Attendance is a commit certificate of the last full block, with every signature that the leader got.
+	// The first block and quick blocks have none.
 	Attendance *Certificate
 	Deliveries []Delivery `max:"64"`
 	Txs        [][]byte   `max:"131072"`

@@ -29,3 +29,26 @@ func (n *Notice) BlockGap() (gap Duration, carried bool) {
 	}
 	return Duration(n.Terms.Fee), true
 }
+
+// mostGapsPerTurn bounds the blocks of a turn, whatever the interval.
+const mostGapsPerTurn = 50
+
+// GapWithin returns the gap that a ledger with that term keeps at a block interval, or 0 if no quick block fits.
+func GapWithin(interval, gap Duration) Duration {
+	if gap == 0 || 2*gap > interval {
+		return 0
+	}
+	return max(gap, (interval+mostGapsPerTurn-1)/mostGapsPerTurn)
+}
+
+// MostQuickBlocks returns how many a turn may have. That is twice as many as fit, since a turn may run late.
+func MostQuickBlocks(interval, gap Duration) uint64 {
+	if gap = GapWithin(interval, gap); gap == 0 {
+		return 0
+	}
+	return uint64(2 * interval / gap)
+}
+
+// IsQuick reports whether a valid block is a quick one, which leaves its turn open. Only those and the first
+// block record no attendance.
+func (b *Block) IsQuick() bool { return b.Header.Height > 1 && len(b.Body) > 0 && b.Body[0] == 0 }

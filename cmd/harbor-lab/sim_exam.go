@@ -159,6 +159,7 @@ func bindSimExam(flags *pflag.FlagSet, x *sim.Exam) {
 	flags.BoolVar(&x.EvenEntries, "even-entries", x.EvenEntries, "users choose all nodes alike, and not with weights 1, 1/2, 1/3 and so on")
 	flags.BoolVar(&x.Impatient, "impatient", x.Impatient, "users give up on a transaction that two nodes refuse")
 	flags.DurationVar(&x.BlockInterval, "block-interval", x.BlockInterval, "the time between blocks")
+	flags.TextVar(&x.BlockGap, "block-gap", x.BlockGap, "the `duration` between the quick blocks of each consumer, or 0 for none")
 	flags.DurationVar(&x.LinkTimeout, "link-timeout", x.LinkTimeout, "how long a silent link lasts; until then its messages are held")
 	flags.StringVar(&x.Placement, "placement", x.Placement, "near; far, with the largest validator in region C; or one-machine, whose --cores all share")
 	flags.StringVar(&x.Regions, "regions", x.Regions, "each validator's region, as `letters` like ABCA (default the placement's)")

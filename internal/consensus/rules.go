@@ -24,7 +24,9 @@ type Height struct {
 	// Beat is the longest that a leader stays silent before its proposal.
 	Beat time.Duration
 	// Gather is how long the leader of a later round lets transactions reach it.
-	Gather         time.Duration
+	Gather time.Duration
+	// Hurries means that a later round does not wait until Due, since its block lets the next leader make quick ones.
+	Hurries        bool
 	ClockAllowance chain.Duration
 	LeaseEnd       chain.Time
 }
@@ -110,6 +112,9 @@ func (r *Rules) OnCertificate(c *chain.Certificate, now time.Duration) {
 	case chain.KindSkip: // C5
 		r.Patience = max(r.Patience, r.SkipTook(now))
 		r.round, r.opening, r.current = c.Round+1, c, round{opened: now, start: max(now+r.Gather, r.Due)}
+		if r.Hurries {
+			r.current.start = now + r.Gather
+		}
 	default: // C4
 		r.final = c
 	}
@@ -179,6 +184,9 @@ type Situation struct {
 	RoundTrip, HeardAt time.Duration
 	// WorkedAt is when this validator last worked on those parts.
 	WorkedAt time.Duration
+	// OutlinedAt is when the leader said that its block has all its parts, if it signs no header, and otherwise 0. The
+	// proposal is then the header that those parts lead to here.
+	OutlinedAt time.Duration
 	// QuietSince is when a Quiet leader should first have spoken.
 	QuietSince time.Duration
 	// Building means that this validator leads, and is at work on a new block. Built is that block
@@ -245,7 +253,7 @@ func (r *Rules) Next(s Situation) Action {
 	if r.current.start == Forever {
 		r.current.opened, r.current.start = s.Now, max(s.Now, r.Due)
 	}
-	if r.Leader() == r.Self && !signed[chain.KindProposal] { // C1
+	if r.Leader() == r.Self && !signed[chain.KindProposal] && s.OutlinedAt == 0 { // C1
 		switch {
 		case s.Now < r.current.start:
 			return Action{Wake: r.current.start}

@@ -70,14 +70,20 @@ func (r *Rules) deadline(s Situation) time.Duration {
 		wait, timeout = wait/2, timeout/2
 	}
 	begun, proposalAt := r.expects(s.RoundTrip, s.WorkedAt, wait)
+	isProposed := r.current.proposal != nil || s.OutlinedAt != 0
+	if s.OutlinedAt != 0 {
+		// A quick block is due when it comes.
+		came := max(s.OutlinedAt, r.current.opened)
+		proposalAt = min(proposalAt, max(came+s.RoundTrip/2, s.WorkedAt), came+2*wait)
+	}
 	switch {
 	case s.Leader == Faulty || r.current.proposal != nil && r.refuses(r.current.proposal):
 		// No waiting would earn it this validator's vote.
 		return 0
-	case r.current.proposal != nil && s.Leader == Gone:
+	case isProposed && s.Leader == Gone:
 		// Collectors can still finish the round, but what the leader had not sent will never come.
 		return proposalAt + timeout/2
-	case r.current.proposal != nil:
+	case isProposed:
 		return proposalAt + timeout
 	case s.Leader == Gone:
 		return 0

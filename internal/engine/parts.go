@@ -2,6 +2,7 @@ package engine
 
 import (
 	"harbor/internal/consensus"
+	"harbor/internal/engine/ahead"
 	"harbor/internal/engine/attendance"
 	"harbor/internal/engine/carry"
 	"harbor/internal/engine/catchup"
@@ -46,6 +47,7 @@ type parts struct {
 	deliveries *deliveries.Desk
 	intake     *intake.Pools
 	attendance *attendance.Register
+	ahead      *ahead.Blocks
 	rounds     *rounds.Planner
 	link       *thinlink.Link
 	resolver   *resolve.Resolver
@@ -101,8 +103,10 @@ func (e *Engine) assemble() {
 	e.attendance = &attendance.Register{Env: env, Seat: e.seat, Tallies: e.tallies}
 	e.rounds = &rounds.Planner{
 		Env: env, Slot: c.Genesis.Slot, Seat: e.seat, Tallies: e.tallies, Attendance: e.attendance, Rider: rider, Window: e.window,
-		Verifier: e.verifier, Past: roundblock.NewPast(e.blocks),
+		Verifier: e.verifier, Past: roundblock.NewPast(e.blocks), Blocks: e.blocks,
 	}
+	e.ahead = &ahead.Blocks{Env: env, New: e.rounds.NewBlock}
+	e.rounds.Ahead = e.ahead
 	e.link = &thinlink.Link{Env: env, Rider: rider, IsFollower: e.seat.IsFollower()}
 	e.resolver = &resolve.Resolver{
 		Env: env, Seat: e.seat, Blocks: e.blocks, Sync: e.sync, Rider: rider, Window: e.window, Link: e.link, Dialer: e.dialer,
@@ -115,11 +119,11 @@ func (e *Engine) assemble() {
 	}
 	e.proposer = &propose.Proposer{
 		Env: env, Seat: e.seat, Router: e.router, Rider: rider, Window: e.window,
-		Offers: e.intake.Offers, Checker: e.intake.Checker, Waiting: e.intake.Waiting, Deliveries: &e.deliveries.Held, Prover: e.prover,
+		Offers: e.intake.Offers, Checker: e.intake.Checker, Waiting: e.intake.Waiting, Deliveries: &e.deliveries.Held, Prover: e.prover, Ahead: e.ahead,
 	}
 	e.voter = &voter.Voter{
 		Env: env, Seat: e.seat, Tallies: e.tallies, Verifier: e.verifier, Router: e.router, Rider: rider,
 		Builder: e.proposer, Standing: e.standing, OpenRound: e.openRound, OnStuck: e.deliveries.SharePackets,
 	}
-	e.follower = &follow.Follower{Env: env, Seat: e.seat, Voter: e.voter, Router: e.router, Rider: rider, Window: e.window, Link: e.link}
+	e.follower = &follow.Follower{Env: env, Seat: e.seat, Voter: e.voter, Router: e.router, Rider: rider, Window: e.window, Link: e.link, Ahead: e.ahead}
 }

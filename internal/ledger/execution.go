@@ -60,6 +60,7 @@ type execution struct {
 	// room is as it was before the block, whose growth the run counts.
 	room Room
 
+	isQuick       bool
 	hasPacket     bool
 	deliveryBytes int
 	arrivals      arrivals
@@ -78,11 +79,11 @@ type execution struct {
 }
 
 func (m *Machine) newExecution(rules Rules, time chain.Time) *execution {
-	x := &execution{Machine: m, rules: rules, draft: m.tree.Draft(), room: m.head.Room}
-	moment := app.Moment{Domain: m.head.Domain, Height: m.head.Height + 1, Time: time, Version: m.head.Terms.Version, Rules: m.head.Rules}
+	x := &execution{Machine: m, rules: rules, draft: m.tree.Draft(), room: m.head.Room, used: m.head.open.used}
+	moment := app.Moment{Domain: m.head.Domain, Height: m.head.NextTurn(), Time: time, Version: m.head.Terms.Version, Rules: m.head.Rules}
 	x.run = app.NewRun(x.draft).Serve(rules.Application)
 	x.app = x.run.Context(app.Namespace, moment)
-	x.role = &Block{Context: x.run.Context(rules.Role.Namespace(), moment), Previous: &m.head.Outcome, execution: x}
+	x.role = &Block{Context: x.run.Context(rules.Role.Namespace(), moment), Number: m.head.Height + 1, Previous: &m.head.Outcome, execution: x}
 	return x
 }
 
@@ -98,19 +99,15 @@ func (x *execution) begin(leader string, attendance *chain.Certificate, moves in
 		return ErrRetired
 	case !isMember:
 		return fmt.Errorf("the block's leader %q is not in the set", leader)
-	case (attendance == nil) != (head.Height == 0):
-		return errors.New("every block but the first records its parent's attendance")
 	}
 	if err := x.Supported(); err != nil {
 		return err
 	}
-	if attendance != nil {
-		if attendance.Kind != chain.KindCommit || attendance.Height != head.Height || attendance.Block != head.Hash {
-			return errors.New("the attendance is not a commit certificate of the parent")
-		}
-		x.role.Attendance = &Attendance{head.Height, head.Time, head.Header.ProviderHeight, head.Signers, attendance, leader}
-	}
 	x.leader, x.body.Attendance = head.NextSigners.Members()[index], attendance
+	x.isQuick = attendance == nil && head.Height > 0
+	if err := x.beginInTurn(index, moves); err != nil {
+		return err
+	}
 	for range moves {
 		if err := x.moveRules(); err != nil {
 			return err
@@ -118,7 +115,12 @@ func (x *execution) begin(leader string, attendance *chain.Certificate, moves in
 	}
 	x.own = app.NewRun(x.draft).Context(namespace, x.role.Moment)
 	forgetExpired(x.own)
-	x.rules.Role.Begin(x.role)
+	if quickBlocks := x.role.Number - x.role.Height; quickBlocks > 0 && (head.IsQuick() || moves > 0) {
+		app.SetQuickBlocks(x.draft, x.role.Rules, quickBlocks)
+	}
+	if !x.isQuick {
+		x.rules.Role.Begin(x.role)
+	}
 	return nil
 }
 
@@ -126,6 +128,9 @@ func (x *execution) deliver(delivery *chain.Delivery) error {
 	size := len(codec.Encode(delivery))
 	if err := delivery.Check(); err != nil {
 		return err
+	}
+	if x.isQuick {
+		return errors.New("a quick block holds no packet or evidence")
 	}
 	if len(x.body.Deliveries) == chain.MaxBlockDeliveries || x.deliveryBytes+size > chain.MaxBlockDeliveryBytes {
 		return errBlockFull
@@ -171,7 +176,7 @@ func (x *execution) outcomeOf(id *chain.TxID) (succeeded, saved bool) {
 // runEveryBlock returns the failure code for the block's own result. A failure is undone, and must
 // not stop the ledger.
 func (x *execution) runEveryBlock() string {
-	if x.rules.Application.EveryBlock == nil || !x.withinLease() {
+	if x.rules.Application.EveryBlock == nil || x.isQuick || !x.withinLease() {
 		return ""
 	}
 	x.watched = x.rules.Watch.take()
@@ -226,22 +231,19 @@ func (x *execution) finish() (*Executed, error) {
 	bodyHash := startHash(body)
 	failure := x.runEveryBlock()
 	parent := x.head
-	head := &Head{Domain: parent.Domain, Height: x.role.Height, Time: x.role.Time, Signers: parent.NextSigners, Rules: x.role.Rules}
-	head.Outcome = x.rules.Role.End(x.role)
+	head := &Head{Domain: parent.Domain, Height: x.role.Number, Time: x.role.Time, Signers: parent.NextSigners, Rules: x.role.Rules}
+	if x.isQuick {
+		head.keepTurnOpen(x.own, parent, x.used)
+	} else {
+		head.Outcome = x.rules.Role.End(x.role)
+		head.endTurn(x.own, parent, x.leader.Name, x.body.Attendance)
+	}
 	if err := head.loadModule(x.rules, parent, x.draft); err != nil {
 		return nil, err
 	}
 	head.Room = x.room.after(x.run.Growth(), head.StateTerms).within(head.Rules)
 	x.results.add(&chain.Result{Failure: failure, Events: append(x.ownEvents, x.run.TakeEvents()...)})
-	if attendance := x.body.Attendance; attendance != nil {
-		for index, member := range parent.Signers.Members() {
-			if !attendance.Has(index) {
-				head.Absent = append(head.Absent, member.Name)
-			}
-		}
-	}
 	head.store(x.own, parent)
-	head.turnRota(x.own, parent, x.leader.Name)
 	markMilestone(x.own, parent)
 	if len(x.body.Txs)%savedPerPart > 0 {
 		x.saved.storeLastPart(x.own)

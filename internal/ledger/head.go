@@ -40,12 +40,15 @@ type Head struct {
 	// Module is the hash of the module that runs the next block, or zero if a native program does.
 	Module chain.Hash
 	loaded *app.Application
+	// quickBlocks counts all up to the head. open is zero unless that is one, whose Absent and Rota are the last full block's.
+	quickBlocks uint64
+	open        openTurn
 }
 
-// Schedule returns who leads the next height or, if the set stays, one that comes so many after it.
+// Schedule returns who leads the next turn or, if the set stays, one that comes so many after it.
 // ahead is below schedule.Horizon.
 func (h *Head) Schedule(ahead int) *schedule.Schedule {
-	height := h.Height + 1 + uint64(ahead)
+	height := h.NextTurn() + uint64(ahead)
 	if h.Rota == nil {
 		return schedule.ByAttendance(h.Domain.Ledger, height, h.NextSigners, h.Absent)
 	}
@@ -54,5 +57,5 @@ func (h *Head) Schedule(ahead int) *schedule.Schedule {
 
 // Moment describes the head's state to a query.
 func (h *Head) Moment() app.Moment {
-	return app.Moment{Domain: h.Domain, Height: h.Height, Time: h.Time, Rules: h.Rules}
+	return app.Moment{Domain: h.Domain, Height: h.Turn(), Time: h.Time, Rules: h.Rules}
 }

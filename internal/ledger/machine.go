@@ -2,8 +2,8 @@
 // on every node. It knows nothing of consensus, clocks, peers or disks.
 //
 // A block runs in this order: the role begins; deliveries; transactions and the application's
-// EveryBlock, unless the lease has run out; the role ends. Leaders, voters and nodes that catch up
-// all run it as a Building.
+// EveryBlock, unless the lease has run out; the role ends. A quick block runs only its transactions (turn.go).
+// Leaders, voters and nodes that catch up all run a block as a Building.
 package ledger
 
 import (
@@ -32,6 +32,7 @@ type storedHead struct {
 	NextProviderHeight uint64
 	Standing           Standing
 	Absent             []string
+	BlockGap           chain.Duration `codec:"added"`
 }
 
 // A Machine holds a ledger's final state. One goroutine at a time may run blocks on it. Head, Pin,
@@ -97,7 +98,7 @@ func Resume(rules Rules, genesis *chain.Genesis, tree *state.Tree, header *chain
 	}
 	view := app.NewUnmeteredView(version, namespace, head.Moment())
 	stored := headCell.Get(view)
-	head.NextProviderHeight, head.Standing, head.Absent = stored.NextProviderHeight, stored.Standing, stored.Absent
+	head.NextProviderHeight, head.Standing, head.Absent, head.BlockGap = stored.NextProviderHeight, stored.Standing, stored.Absent, stored.BlockGap
 	if head.Room = roomCell.Get(view); head.Rules == chain.FirstRules {
 		head.Room = measure(version.Entries)
 	}
@@ -105,7 +106,7 @@ func Resume(rules Rules, genesis *chain.Genesis, tree *state.Tree, header *chain
 	var errSigners, errNext error
 	head.Signers, errSigners = chain.NewSet(signersCell.Get(view))
 	head.NextSigners, errNext = chain.NewSet(nextSignersCell.Get(view))
-	if err := errors.Join(errSigners, errNext, head.loadModule(rules, new(Head), version)); err != nil {
+	if err := errors.Join(errSigners, errNext, head.loadTurn(view, app.QuickBlocksOf(version)), head.loadModule(rules, new(Head), version)); err != nil {
 		return nil, err
 	}
 	return &Machine{rules: rules, tree: tree, head: head, recent: loadRecent(view)}, nil
@@ -118,7 +119,7 @@ func NextSignersIn(version *state.Version) (*chain.Set, error) {
 
 // store writes the head. A set is large and seldom changes, so it is written only when it does.
 func (h *Head) store(c *app.Context, parent *Head) {
-	headCell.Set(c, storedHead{h.NextProviderHeight, h.Standing, h.Absent})
+	headCell.Set(c, storedHead{h.NextProviderHeight, h.Standing, h.Absent, h.BlockGap})
 	if h.Rules > chain.FirstRules && h.Room != parent.Room {
 		roomCell.Set(c, h.Room)
 	}
@@ -178,7 +179,7 @@ func (m *Machine) Commit(e *Executed) {
 	defer m.committing.Unlock()
 	e.draft.Commit()
 	m.recent.commit(e.saved, e.head.Time)
-	m.head, m.lastBlock = e.head, e.used
+	m.head, m.lastBlock = e.head, chain.BlockUse{Txs: len(e.Body.Txs), TxBytes: e.used.TxBytes - m.head.open.used.TxBytes}
 }
 
 // TryDelivery returns the error that a block of that time would meet in applying a delivery.

@@ -22,13 +22,13 @@ type Role interface {
 	Namespace() string
 	// Start adds the role's records to the first state, at height 0.
 	Start(c *app.Context, genesis *chain.Genesis) (Outcome, error)
-	// Begin runs first in every block.
+	// Begin runs first in every full block.
 	Begin(b *Block)
 	// Deliver checks and applies a packet or evidence, before the block's transactions. It makes
 	// its cheap checks first, and returns ErrRedundant before it checks any signature. On an error
 	// its writes are undone, a leader leaves the delivery out, and a block that holds it is invalid.
 	Deliver(b *Block, delivery *chain.Delivery) error
-	// End runs last in every block.
+	// End runs last in every full block.
 	End(b *Block) Outcome
 	// Entry returns the entry of this ledger's log (updates, or the outbox) that follows the first
 	// `after` entries, and the end of the log before it.
@@ -42,11 +42,13 @@ type Role interface {
 
 // A Block is what a role sees of the block that is being run.
 type Block struct {
-	// Context is unmetered and confined to the role's namespace. It has the height and the time.
+	// Context is unmetered and confined to the role's namespace. It has the time, and the turn as its height.
 	*app.Context
+	// Number is the block's own height.
+	Number uint64
 	// Previous is the outcome of the parent, or of Start. Its NextSigners sign this block.
 	Previous *Outcome
-	// Attendance is who signed the parent. It is nil in the first block.
+	// Attendance is who signed the last full block. It is nil in the first block.
 	Attendance *Attendance
 	// Arriving is where Deliver leaves the transfers that End is to take.
 	Arriving []chain.Transfer
@@ -58,6 +60,7 @@ type Block struct {
 
 // Attendance is the verified record of who signed a block.
 type Attendance struct {
+	// Height is the block's turn. The certificate has its own height.
 	Height         uint64
 	Time           chain.Time
 	ProviderHeight uint64

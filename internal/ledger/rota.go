@@ -18,10 +18,10 @@ func (h *Head) turnRota(c *app.Context, parent *Head, leader string) {
 	case h.Rules < chain.FairRules:
 		return
 	case parent.Rota == nil:
-		h.Rota = schedule.Start(h.Height, parent.Hash, h.NextSigners)
+		h.Rota = schedule.Start(h.Turn(), parent.Hash, h.NextSigners)
 	default:
 		h.Rota = parent.Rota.Next(schedule.Block{
-			Height: h.Height, Parent: parent.Hash, Leader: leader, Absent: h.Absent, Signers: h.Signers, Next: h.NextSigners,
+			Height: h.Turn(), Parent: parent.Hash, Leader: leader, Absent: h.Absent, Signers: h.Signers, Next: h.NextSigners,
 		})
 	}
 	if turnsCell.Set(c, h.Rota.Turns); parent.Rota == nil || parent.Rota.Line != h.Rota.Line {

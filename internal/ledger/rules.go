@@ -44,7 +44,7 @@ func checkRules(version uint32, height uint64) error {
 // moveRules puts the block, from its start, on the next version of the rules.
 func (x *execution) moveRules() error {
 	version := x.role.Rules + 1
-	if err := checkRules(version, x.role.Height); err != nil {
+	if err := checkRules(version, x.role.Number); err != nil {
 		return err
 	}
 	if x.role.Rules == chain.FirstRules {

@@ -43,6 +43,7 @@ func (s service) judge(status *server.Status) {
 	}
 	err = version.Use(func() {
 		view := app.NewUnmeteredView(version, s.rules.Role.Namespace(), head.Moment())
+		view.Height = head.LastFull().Turn
 		status.Window = attendance.WindowOf(view, name)
 		if key, needed := neededKey(head, view, name); needed {
 			s.judgeKey(status, key, "or run `harbor validator rotate-key`")

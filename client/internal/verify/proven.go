@@ -56,7 +56,7 @@ func runOverProof[Value any](
 		}
 		isCurrent = isKnown || terms.Version == 1
 	}
-	o.Value, o.failure = run(app.NewView(partial, app.Namespace, app.Moment{Domain: header.Domain, Height: o.Height, Time: o.Time, Rules: rules}))
+	o.Value, o.failure = run(app.NewView(partial, app.Namespace, app.Moment{Domain: header.Domain, Height: o.Height - app.QuickBlocksOf(partial), Time: o.Time, Rules: rules}))
 	if err := partial.Err(); err != nil {
 		return o, fmt.Errorf("its proof lacks what query %s reads, so it lies or runs another version: %w", query.Name(), err)
 	}

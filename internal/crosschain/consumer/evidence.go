@@ -17,7 +17,7 @@ const (
 	// evidencePerOffender bounds what one key can put in the outbox about its past while its stake is
 	// liable. Any more can still go straight to the provider.
 	evidencePerOffender = 128
-	// Evidence about the last recentBlocks, which is what nodes detect, is recorded even so, or an offender
+	// Evidence about the last recentBlocks turns, which is what nodes detect, is recorded even so, or an offender
 	// could use up the room with trifles. It adds at most one piece for each new P until the ban.
 	recentBlocks = 64
 	// evidenceBeforeFairRules was the bound, except for a stake over a hundredth larger than any before.
@@ -60,7 +60,7 @@ func (p *progress) recordEvidence(b *ledger.Block, evidence *chain.Evidence) err
 	switch {
 	case slices.Contains(heights, charge.ProviderHeight), b.Rules < chain.FairRules && len(heights) >= evidenceBeforeFairRules && !graver:
 		return fmt.Errorf("evidence against %s is %w", offender, ledger.ErrRedundant)
-	case full && charge.Height+recentBlocks < b.Height:
+	case full && charge.Height+recentBlocks*(1+chain.MostQuickBlocks(p.Settings.BlockInterval, b.Previous.BlockGap)) < b.Number:
 		return fmt.Errorf("the outbox holds %d pieces against %s: %w", len(heights), offender, ErrTooOld)
 	case p.Outbox.Length-b.Previous.Log.Length >= evidencePerBlock:
 		return errBlockFull

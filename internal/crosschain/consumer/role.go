@@ -119,6 +119,8 @@ func (role) End(b *ledger.Block) ledger.Outcome {
 	transfer.Receive(b, p.Retiring)
 	graceEnd := p.LaunchTime.Add(p.Settings.LaunchGrace)
 	for _, downtime := range attendance.Observe(b.Context, b.Attendance, p.Settings.DowntimeWindow, graceEnd) {
+		// Windows count turns, and a report names a block.
+		downtime.Height = b.Attendance.Certificate.Height
 		p.report(b.Context, chain.Report{Downtime: &downtime})
 		if onset, found := attendance.Onset(b, &downtime); found {
 			p.report(b.Context, chain.Report{Onset: onset})

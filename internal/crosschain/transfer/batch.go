@@ -139,7 +139,7 @@ func Prove(version *state.Version, moment app.Moment, to Place) Offer {
 	batch := readCounts(v, to.Ledger, fromQueue)
 	batch.readTransfers(v, to.Received, fromQueue, limitOf(to.Rules, to.Ledger))
 	batch.readRules(recorder, to)
-	return Offer{Sent: batch.Sent, Received: batch.Received, Proof: recorder.Proof(), Height: moment.Height}
+	return Offer{Sent: batch.Sent, Received: batch.Received, Proof: recorder.Proof(), Height: moment.Height + app.QuickBlocksOf(version)}
 }
 
 // Unpack returns a packet with only the entries of its log, and the batch that it proves for the ledger of

@@ -9,6 +9,8 @@
 //
 // Whether a height may have a long wait follows from the state alone, so all validators allow its leader the same
 // time. A faulty validator can thus delay one block in eight by pace.LongAttendanceWait, and can get no leader skipped.
+//
+// Quick blocks have no part in this. Every block that is meant here is a full one, and every height a turn.
 package attendance
 
 import (
@@ -61,23 +63,23 @@ type lateness struct {
 // allowsLongWait goes by the state alone. If it went by who has asked, a validator that asked only the
 // leader would have the others skip that leader.
 func allowsLongWait(head *ledger.Head) bool {
-	return head.Rules >= chain.StrictRules && head.Height%longWaitEvery == 0 &&
+	return head.Rules >= chain.StrictRules && head.LastFull().Turn%longWaitEvery == 0 &&
 		slices.ContainsFunc(head.Absent, func(name string) bool { return isLongAbsent(head, name) })
 }
 
 func isLongAbsent(head *ledger.Head, name string) bool {
-	return head.Rota.LeftOutOf(name, head.Height) >= longAbsence
+	return head.Rota.LeftOutOf(name, head.LastFull().Turn) >= longAbsence
 }
 
 // Plan returns whom a leader of the height after head waits for briefly, and how much later than due its proposal may
-// come in the long wait.
-func (r *Register) Plan(head *ledger.Head) (short []height.Awaited, leeway time.Duration) {
-	if head.Height%shortWaitEvery != 0 {
+// come in the long wait. The turn began at an uptime.
+func (r *Register) Plan(head *ledger.Head, begunAt time.Duration) (short []height.Awaited, leeway time.Duration) {
+	if head.LastFull().Turn%shortWaitEvery != 0 {
 		return nil, 0
 	}
 	for _, name := range head.Absent {
 		if seat, isMember := head.NextSigners.ByName(name); isMember && r.Tallies.Missed(name) >= longAbsence && r.Peers.IsPresent(seat) {
-			short = append(short, height.Awaited{Seat: seat, Until: r.Uptime() + pace.AttendanceWait})
+			short = append(short, height.Awaited{Seat: seat, Until: begunAt + pace.AttendanceWait})
 		}
 	}
 	if allowsLongWait(head) {
@@ -95,24 +97,29 @@ func (r *Register) AwaitTheLate(h *height.Height) {
 	}
 	own := h.Set.Members()[h.Self].Name
 	enough := min(h.Parent.Settings.DowntimeWindow/8, mostArrears)
-	if r.Tallies.Missed(own) == 0 {
+	switch {
+	case h.Parent.IsQuick():
+	case r.Tallies.Missed(own) == 0:
 		*late = lateness{arrears: late.arrears - min(late.arrears, longAbsence)}
-	} else {
+	default:
 		late.arrears = min(late.arrears+1, enough+longWaitEvery)
 	}
 	if h.Leeway == 0 {
 		return
 	}
-	hasAsked := func(p *peerset.Peer) bool { return p.LateAt != 0 && h.Parent.Height < p.LateAt+requestHolds }
+	hasAsked := func(p *peerset.Peer) bool { return p.LateAt != 0 && h.Turn-1 < p.LateAt+requestHolds }
 	for _, name := range h.Parent.Absent {
 		if seat, isMember := h.Set.ByName(name); isMember && isLongAbsent(h.Parent, name) && slices.ContainsFunc(r.Peers.At(seat), hasAsked) {
 			h.Awaited = append(h.Awaited, height.Awaited{Seat: seat, Until: h.Due + h.Leeway})
 		}
 	}
+	if h.Parent.IsQuick() {
+		return
+	}
 	// One that is further behind than this could not use the wait.
 	reach := 2 * (h.Parent.Settings.BlockInterval.Std() + pace.LongAttendanceWait)
 	// The state knows of blocks that it missed before its start.
-	late.arrears = max(late.arrears, min(h.Parent.Rota.LeftOutOf(own, h.Parent.Height), enough))
+	late.arrears = max(late.arrears, min(h.Parent.Rota.LeftOutOf(own, h.Turn-1), enough))
 	if late.arrears < enough || !isLongAbsent(h.Parent, own) || r.AgreedTime().Since(h.Parent.Time).Std() > reach || !r.Seat.Holds(h) || !r.Seat.MaySign(h) {
 		return
 	}
@@ -126,14 +133,14 @@ func (r *Register) AwaitTheLate(h *height.Height) {
 // ahead of it, and the block that they are at can still record the commit. doubted means that the validators
 // of h may have nothing left to lose.
 func (r *Register) MayAttend(h *height.Height, doubted bool) bool {
-	isAwaited := h.Number%longWaitEvery == 0 && h.NetworkHeight <= h.Number+1 && !doubted
-	return (!h.Behind || isAwaited) && r.Seat.Holds(h) && r.Seat.MaySign(h)
+	isAwaited := (h.Turn%longWaitEvery == 0 && h.NetworkHeight <= h.Number+1 || !h.MissesTurn()) && !doubted
+	return (!h.Behind || isAwaited) && !h.IsQuick(h.Final().Block) && r.Seat.Holds(h) && r.Seat.MaySign(h)
 }
 
 // OpensFrom returns the earliest that a leader of h may open its block.
 func OpensFrom(h *height.Height) (from time.Duration) {
 	h.Awaited = slices.DeleteFunc(h.Awaited, func(a height.Awaited) bool {
-		signs, committed := h.CommittedParent(h.Member(a.Seat).Name)
+		signs, committed := h.CommittedFull(h.Member(a.Seat).Name)
 		return !signs || committed
 	})
 	for _, a := range h.Awaited {

@@ -129,6 +129,8 @@ func (w *worker) do(s step) (_ *ledger.Executed, err error) {
 			return nil, errNoOpening
 		}
 		w.discard()
+		// A leader that deals ahead does not know the parent's time.
+		s.offer.Time = max(s.offer.Time, w.machine.Head().Time+1)
 		if w.building, err = w.machine.Begin(*s.offer, s.expected); err != nil {
 			return nil, err
 		}

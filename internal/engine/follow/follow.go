@@ -5,14 +5,17 @@
 // heard, it seeks a peer that hears it, and takes the same words from there (Brought).
 //
 // The voter is told that a block is valid only when this node has run it to the very header that the leader signed.
-// So a leader that sends different parts to different validators only loses its round.
+// So a leader that sends different parts to different validators only loses its round. On a quick ledger it may send
+// an outline, and sign no header (outline.go). Validators then prepare different blocks, with the same result.
 package follow
 
 import (
+	"errors"
 	"time"
 
 	"harbor/chain"
 	"harbor/internal/consensus"
+	"harbor/internal/engine/ahead"
 	"harbor/internal/engine/carry"
 	"harbor/internal/engine/flow"
 	"harbor/internal/engine/height"
@@ -23,6 +26,7 @@ import (
 	"harbor/internal/engine/roundblock"
 	"harbor/internal/engine/route"
 	"harbor/internal/engine/seat"
+	"harbor/internal/engine/spread"
 	"harbor/internal/engine/thinlink"
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
@@ -46,6 +50,7 @@ type Follower struct {
 	Rider  *carry.Rider
 	Window *flow.Window
 	Link   *thinlink.Link
+	Ahead  *ahead.Blocks
 }
 
 // OnPart takes the leader's word on a part of the current round, which comes alone or with a shard.
@@ -55,6 +60,10 @@ func (f *Follower) OnPart(h *height.Height, p *peerset.Peer, word *wire.BlockPar
 	}
 	block, leader := h.Round.Block, h.Leader()
 	onward, err := block.OnPart(word, shard, p, f.Uptime())
+	if errors.Is(err, spread.ErrUnsigned) && f.Ahead.MayBeStale(h) {
+		f.Charge(p, peerset.CostOfAnswer)
+		return nil
+	}
 	if f.Out.Post(f.Window.Time(onward)...); block.Stream().HeardAt != 0 {
 		f.Peers.Vouch(leader)
 	}
@@ -110,6 +119,10 @@ func (f *Follower) seek(h *height.Height, alarm *pace.Alarm) {
 		return
 	}
 	begun, proposalAt := h.Expects(f.Peers.TripTo(h.Leader()), h.Round.Block.WorkedAt(alarm.Now))
+	if h.Parent.IsQuick() {
+		// Only a turn's first block is sure to begin with a greeting.
+		begun += f.Pace.Beat()
+	}
 	heardAt := h.Round.Block.Stream().HeardAt
 	expected := carry.Expected{First: begun, Next: heardAt + f.Pace.Beat(), Proposal: proposalAt}
 	if !f.Pace.Greets() {
@@ -129,7 +142,7 @@ func (f *Follower) Judge(h *height.Height) (judged bool, void error) {
 	}
 	switch h.Round.Block.State() {
 	case roundblock.Valid:
-		if f.putsOffFairTurns(h, block) || block.Header.TxCount > 0 && f.Seat.KeepsEnough(h) {
+		if f.completeOutline(h, block); f.putsOffFairTurns(h, block) || f.dragsTurnOut(h, block) || block.Header.TxCount > 0 && f.Seat.KeepsEnough(h) {
 			f.Voter.Refuse(h)
 		}
 		f.Voter.AddBlock(h, block)

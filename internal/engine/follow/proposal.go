@@ -12,7 +12,11 @@ import (
 // OnProposal takes a proposal of the current round from its leader's own link. It arrived then by the wall clock.
 func (f *Follower) OnProposal(h *height.Height, p *peerset.Peer, proposal *wire.Proposal, arrived chain.Time) error {
 	leader := h.Leader()
-	if int(proposal.Vote.Signer) != leader || !p.SpeaksFor(h.Set, leader) {
+	switch {
+	case p.SpeaksFor(h.Set, leader) && isSignedAs(proposal, leader):
+	case proposal.IsOutline() && f.Ahead.MayBeStale(h):
+		return nil
+	default:
 		return errors.New("a proposal came from another than the round's leader")
 	}
 	if err := f.check(h, proposal); err != nil {
@@ -24,7 +28,7 @@ func (f *Follower) OnProposal(h *height.Height, p *peerset.Peer, proposal *wire.
 	f.Rider.Heard(&wire.Brought{Proposal: proposal})
 	key := h.Member(leader).Key
 	f.Router.CarryProposal(proposal, func() bool { return f.Router.BearsSeal(key, proposal.Sealed(), proposal.Seal) })
-	f.Voter.TakeProposal(h, proposal, arrived)
+	f.take(h, proposal, arrived)
 	return nil
 }
 
@@ -49,7 +53,7 @@ func (f *Follower) OnBrought(h *height.Height, p *peerset.Peer, word *wire.Broug
 }
 
 func (f *Follower) onCarriedProposal(h *height.Height, proposal *wire.Proposal, arrived chain.Time) error {
-	if vote := &proposal.Vote; vote.Kind != chain.KindProposal || int(vote.Signer) != h.Leader() ||
+	if proposal.Vote.Kind != chain.KindProposal || !isSignedAs(proposal, h.Leader()) ||
 		!f.Router.BearsSeal(h.Member(h.Leader()).Key, proposal.Sealed(), proposal.Seal) {
 		return errors.New("a carried proposal is not as the round's leader sealed it")
 	}
@@ -58,13 +62,24 @@ func (f *Follower) onCarriedProposal(h *height.Height, proposal *wire.Proposal, 
 	}
 	// A bad lock is the leader's fault: a carrier that did not need it has not checked it.
 	_ = f.Voter.TakeCertificate(h, proposal.Lock)
-	f.Voter.TakeProposal(h, proposal, arrived)
+	f.take(h, proposal, arrived)
 	return nil
+}
+
+// isSignedAs is true of any outline, since the seats may have changed after it was sent.
+func isSignedAs(proposal *wire.Proposal, seat int) bool {
+	return proposal.IsOutline() || int(proposal.Vote.Signer) == seat
 }
 
 // check checks all of a proposal of the current round but its lock and its seal.
 func (f *Follower) check(h *height.Height, proposal *wire.Proposal) error {
 	vote := &proposal.Vote
+	if proposal.IsOutline() {
+		if vote.Round > 0 || proposal.Lock != nil {
+			return errOutline
+		}
+		return nil
+	}
 	if vote.Block != proposal.Header.Hash() || proposal.Lock != nil && proposal.Lock.Kind != chain.KindPrepare {
 		return errors.New("a proposal's parts do not match")
 	}

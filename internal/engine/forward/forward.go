@@ -22,7 +22,7 @@ import (
 	"harbor/internal/p2p/wire"
 )
 
-// A Turn is a coming block.
+// A Turn is a coming block or, on a quick ledger, all that one leader makes in a row. Every height in this package counts those.
 type Turn struct {
 	Height uint64
 	// Leaders are the seats that may lead it. There are two while the first may be dead.
@@ -34,6 +34,8 @@ type Turn struct {
 	// Delayed means that its time has come, while its parent is overdue and can take nothing more. It is then
 	// sent all that waits, whatever its cutoff says: to learn first what the parent lacks would be to miss it too.
 	Delayed bool
+	// Lingers means that its leader ends it with the first block after the cutoff, and has not done so yet.
+	Lingers bool
 }
 
 // Config is what a Forwarder works with.
@@ -261,6 +263,10 @@ func (f *Forwarder) carrierTo(seats []int) *peerset.Peer {
 
 func (f *Forwarder) pause(left time.Duration, alarm *pace.Alarm) {
 	f.notBefore = alarm.Now + min(max(left/2, shortestPause), longestPause)
+	if f.Pace.Gap() > 0 && f.unsent.Bytes() == 0 {
+		// The next block may be cut at any moment.
+		f.notBefore = min(f.notBefore, alarm.Now+max(shortestPause, f.Pace.Cycle()/16))
+	}
 	if f.unsent.Bytes() > 0 {
 		// Choosing from a backlog takes a pass over it, which must not fill the engine's time.
 		f.notBefore = max(f.notBefore, alarm.Now+min(time.Duration(f.unsent.Bytes())*pausePerByte, longestPause))
@@ -281,7 +287,7 @@ func (f *Forwarder) aim(turns []Turn, now time.Duration) (aim Turn, copies []int
 		if left = aim.Cutoff - crossing - now; left >= margin {
 			break
 		}
-		if left > -margin || aim.Delayed {
+		if left > -margin || aim.Delayed || aim.Lingers && left > -f.Pace.Cycle() {
 			copies = append(copies, aim.Leaders...)
 		}
 	}

@@ -14,6 +14,8 @@ func (f *Forwarder) Turns(h *height.Height, gaveUp bool, alarm *pace.Alarm) []Tu
 	from := min(h.RoundStart(), max(alarm.Now, h.Due))
 	doubted := gaveUp || round.GivesUpAt != 0 && alarm.Reached(round.GivesUpAt-f.Pace.Patience()/2)
 	switch {
+	case h.TurnGoesOn() && !doubted && !h.MissesTurn():
+		turns = append(turns, Turn{Height: h.Turn, Leaders: []int{h.Leader()}, Cutoff: h.OnGrid, Open: round.Block.IsOpen() && alarm.Now > h.Due-pace.Lead(0), Lingers: true})
 	case h.Final() != nil || h.Behind || h.Lock() != nil:
 	case doubted:
 		from = max(alarm.Now, h.Due)
@@ -22,12 +24,12 @@ func (f *Forwarder) Turns(h *height.Height, gaveUp bool, alarm *pace.Alarm) []Tu
 		if round.Block.Stream().Len() > 0 && round.Block.Proposal() == nil && h.Leader() != leaders[0] {
 			leaders = append(leaders, h.Leader())
 		}
-		turns = append(turns, Turn{Height: round.Height, Leaders: leaders, Cutoff: max(from, alarm.Now+pace.LongestTrip)})
-	case round.Block.Proposal() == nil && (round.Lead == nil || !round.Lead.Ended()):
-		turns = append(turns, Turn{Height: round.Height, Leaders: []int{h.Leader()}, Cutoff: from, Open: round.Block.IsOpen()})
+		turns = append(turns, Turn{Height: h.Turn, Leaders: leaders, Cutoff: max(from, alarm.Now+pace.LongestTrip)})
+	case round.Block.Proposal() == nil && (h.EndsAt == 0 || round.Round > 0) && (round.Lead == nil || !round.Lead.Ended()):
+		turns = append(turns, Turn{Height: h.Turn, Leaders: []int{h.Leader()}, Cutoff: from, Open: round.Block.IsOpen()})
 	}
-	turns = laterTurns(turns, h.Forecast, round.Height, h.OnGrid, from, h.Parent.Settings.BlockInterval.Std(), f.Pace.Usual())
-	turns[0].Delayed = h.Lock() != nil && h.Final() == nil && h.IsOverdue(f.Pace, alarm.Now) && alarm.Reached(turns[0].Cutoff-pace.LongestTrip/2)
+	turns = laterTurns(turns, h.Forecast, h.Turn, h.OnGrid, from, h.Parent.Settings.BlockInterval.Std(), f.Pace.Usual())
+	turns[0].Delayed = turns[0].Height > h.Turn && h.Lock() != nil && h.Final() == nil && h.IsOverdue(f.Pace, alarm.Now) && alarm.Reached(turns[0].Cutoff-pace.LongestTrip/2)
 	return turns
 }
 

@@ -28,13 +28,13 @@ type Height struct {
 	Set   *chain.Set
 	Tally *consensus.Tally
 	Round *Round
+	Tenure
 	// Blocks are the candidates known to be valid.
 	Blocks map[chain.Hash]*chain.Block
 
-	// Parent is the block before. ParentCommit and ParentTally are its certificate and votes, or nil at height 1.
+	// Parent is the block before. ParentCommit is its certificate, or nil at height 1.
 	Parent       *ledger.Head
 	ParentCommit *chain.Certificate
-	ParentTally  *consensus.Tally
 	// ParentStream is for peers that are still gathering that block. It may be nil.
 	ParentStream *spread.Stream
 
@@ -64,10 +64,12 @@ type Height struct {
 	// Attended are the coming leaders that have been sent this validator's commit.
 	Attended []chain.PublicKey
 
-	// OnGrid is when the block would be due had its parent been final in time.
+	// OnGrid is when the turn's full block would be due had its parent been final in time.
 	OnGrid time.Duration
 	// Stamp is the time that the block will bear if it is proposed when due.
 	Stamp chain.Time
+	// OpenedAt is the uptime at which the node entered the height.
+	OpenedAt time.Duration
 	// EnteredAt and DueAt are by the node's own wall clock, for the trace.
 	EnteredAt, DueAt chain.Time
 }
@@ -89,7 +91,7 @@ type Round struct {
 	putOff *chain.Certificate
 }
 
-// An Awaited validator is one whose commit of the parent a leader waits for, until an uptime, before it opens its block.
+// An Awaited validator is one whose commit of the last full block a leader waits for, until an uptime, before it opens its block.
 type Awaited struct {
 	Seat  int
 	Until time.Duration
@@ -124,11 +126,11 @@ func (h *Height) ComingLeaders() []int {
 	return seats
 }
 
-// CommittedParent reports whether a validator was among the parent's signers, and whether its commit is here.
-func (h *Height) CommittedParent(name string) (signs, committed bool) {
-	place, signs := h.Parent.Signers.ByName(name)
-	if signs {
-		_, committed = h.ParentTally.Vote(h.ParentCommit.Statement, place)
+// CommittedFull reports whether a validator was among the last full block's signers, and whether its commit is here.
+func (h *Height) CommittedFull(name string) (signs, committed bool) {
+	place, signs := h.Parent.FullSigners().ByName(name)
+	if signs && h.FullCommit != nil {
+		_, committed = h.FullTally.Vote(h.FullCommit.Statement, place)
 	}
 	return signs, committed
 }

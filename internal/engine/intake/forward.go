@@ -22,17 +22,17 @@ func (in *Pools) Forward(h *height.Height, alarm *pace.Alarm) {
 	switch {
 	case !in.forwarder.HasWork():
 	case h.Self < 0:
-		in.Out.Post(in.forwarder.AdvanceOutside(h.Number, alarm)...)
+		in.Out.Post(in.forwarder.AdvanceOutside(h.Turn, alarm)...)
 	default:
 		gaveUp := h.Signed(chain.KindSkip) && in.Seat.MaySign(h)
 		letters, own := in.forwarder.Advance(in.forwarder.Turns(h, gaveUp, alarm), alarm)
 		in.Out.Post(letters...)
 		in.offerOwn(h, own.Entries)
 		for _, demand := range own.Demands {
-			in.bank.OnDemand(nil, h.Member(h.Self).Key, demand, h.Number)
+			in.bank.OnDemand(nil, h.Member(h.Self).Key, demand, h.Turn)
 		}
 	}
-	for _, grant := range in.bank.Advance(h.Number, func(number uint64) forward.Vacancy { return in.vacancy(h, number) }, alarm) {
+	for _, grant := range in.bank.Advance(h.Turn, func(number uint64) forward.Vacancy { return in.vacancy(h, number) }, alarm) {
 		if grant.To != nil {
 			in.Out.Send(outbox.Control, peerset.To(grant.To), &wire.Message{Credit: &grant.Credit})
 		} else if h.Self >= 0 {
@@ -46,8 +46,8 @@ func (in *Pools) Forward(h *height.Height, alarm *pace.Alarm) {
 func (in *Pools) vacancy(h *height.Height, number uint64) forward.Vacancy {
 	v := forward.Vacancy{Held: in.Offers.ReadyBytes() + in.Checker.OfferedBytes(), Due: h.Due}
 	switch leader := h.Round.Lead; {
-	case number > h.Number:
-		v.Window, v.Due = in.Window.LaterBytes(in.Uptime()), h.Due+time.Duration(number-h.Number)*in.Pace.Period()
+	case number > h.Turn:
+		v.Window, v.Due = in.Window.LaterBytes(in.Uptime()), h.Due+time.Duration(number-h.Turn)*in.Pace.Period()
 		if leader != nil {
 			v.Held = max(v.Held-leader.Bytes(), 0)
 		}
@@ -61,7 +61,7 @@ func (in *Pools) vacancy(h *height.Height, number uint64) forward.Vacancy {
 // demand counts only up to its share of the power, so a minority cannot make a block seem full.
 func (in *Pools) Waiting(h *height.Height) int {
 	bytes, window := in.Checker.FreshBytes(), float64(in.Window.BlockBytes(h.Failed, in.Uptime()))
-	for owner, wanted := range in.bank.Wanted(h.Number) {
+	for owner, wanted := range in.bank.Wanted(h.Turn) {
 		if seat, isMember := h.Set.ByKey(owner); isMember {
 			bytes += min(wanted, int(window*float64(h.Member(seat).Power)/float64(h.Set.Power())))
 		}
@@ -72,7 +72,7 @@ func (in *Pools) Waiting(h *height.Height) int {
 // OnDemand takes a member's request for credit.
 func (in *Pools) OnDemand(h *height.Height, p *peerset.Peer, demand wire.Credit) {
 	if p.Seat >= 0 && h.Self >= 0 {
-		in.bank.OnDemand(p, h.Member(p.Seat).Key, demand, h.Number)
+		in.bank.OnDemand(p, h.Member(p.Seat).Key, demand, h.Turn)
 	}
 }
 
@@ -108,12 +108,17 @@ func (in *Pools) Stranded() bool { return in.passedOver > 1 }
 func (in *Pools) OnFinal(h *height.Height, executed *ledger.Executed, savedBytes int, tookPart bool) {
 	body := executed.Block.Body
 	block := flow.Outcome{Bytes: len(body) - chain.TxsOffset(body, executed.Body.Txs), Saved: savedBytes, Spare: chain.MaxBlockTxBytes}
+	block.Bytes, block.Saved = block.Bytes+in.turn.Bytes, block.Saved+in.turn.Saved
+	if in.turn = block; in.head.IsQuick() {
+		return
+	}
+	in.turn = flow.Outcome{}
 	if proposal := h.Round.Block.Proposal(); proposal != nil && proposal.Lock == nil {
 		block.Spare = int(proposal.Spare)
 	}
 	// What comes while a height is delayed goes to its next leader, but the block that was built before may still win.
 	builtAt := in.Uptime() - in.AgreedTime().Since(in.head.Time).Std()
-	passedOver := block.Saved == 0 && block.Spare > 0 && in.forwarder.HasSent(h.Number, builtAt)
+	passedOver := block.Saved == 0 && block.Spare > 0 && in.forwarder.HasSent(h.Turn, builtAt)
 	if passedOver || !tookPart || h.Round.Block.State() != roundblock.Valid {
 		in.Rider.Doubt()
 	}
@@ -135,6 +140,6 @@ func (in *Pools) Allow(last flow.Outcome) {
 	allowance := in.Window.OnFinal(last)
 	in.Clients.Allow(allowance.Held)
 	in.Clients.Age(in.Uptime() - in.Pace.BacklogAfter())
-	in.bank.OnFinal(in.head.Height)
-	in.forwarder.OnFinal(in.head.Height, allowance)
+	in.bank.OnFinal(in.head.LastFull().Turn)
+	in.forwarder.OnFinal(in.head.LastFull().Turn, allowance)
 }

@@ -64,6 +64,8 @@ type Pools struct {
 	head      *ledger.Head
 	// passedOver counts the blocks in a row that had room for this node's transactions, and held none.
 	passedOver int
+	// turn adds up the quick blocks since the last full one. They count as part of the next.
+	turn flow.Outcome
 }
 
 // New returns empty pools, which need a call of Use.
@@ -105,7 +107,7 @@ func (in *Pools) add(pool *mempool.Pool, candidates []verify.Candidate, owner fu
 	for i := range candidates {
 		if c := &candidates[i]; c.Stands() {
 			entry := new(model)
-			entry.Tx, entry.Owner, entry.Arrived, entry.Height = c.Tx, owner(c.Tx), now, in.head.Height+1
+			entry.Tx, entry.Owner, entry.Arrived, entry.Height = c.Tx, owner(c.Tx), now, in.head.NextTurn()
 			entry.Unfunded, entry.Backlog, entry.Pledge = c.Unfunded, c.Backlog, c.Pledge
 			if c.Err = pool.Add(entry, final); entry.IsReady() || entry.IsParked() && pool == in.Offers {
 				useful++
@@ -186,7 +188,7 @@ func (in *Pools) SweepOffers() {
 	now, gate := in.Uptime(), in.machine.OpenGate(in.Now())
 	defer gate.Close()
 	in.Offers.Sweep(in.final(), func(entry *mempool.Entry) bool {
-		return entry.Height+offerHeights > in.head.Height && !entry.Unfunded && gate.Renew(entry.Tx, &entry.Pledge)
+		return entry.Height+offerHeights > in.head.LastFull().Turn && !entry.Unfunded && gate.Renew(entry.Tx, &entry.Pledge)
 	}, func(entry *mempool.Entry, saved bool) {
 		if !saved && !entry.Salvaged {
 			in.Peers.ChargeWaste(entry.Owner, peerset.CostOfCheck, now)

@@ -61,6 +61,7 @@ type Pace struct {
 	usual time.Duration
 	// lag is what a block would take if every node were as late as this one has lately been, as of wokeAt.
 	lag, wokeAt time.Duration
+	quick
 }
 
 // New returns the pace of a node that has seen nothing, and is therefore patient.
@@ -134,13 +135,23 @@ func Lead(work time.Duration) time.Duration { return leastLead + 2*work }
 //
 // Blocks fall on a fixed grid of the wall clock, so delays do not add up. Each ledger's grid has its
 // own offset, so that the nodes on one validator's machine take turns at the processor.
-func Due(head *ledger.Head, slot uint8, clock chain.Time) (due, place time.Duration) {
+//
+// On a quick ledger it is the turn's full block that is due. wasSkipped means that the last one is of a later round. It may then have
+// come early, and this turn is the longer for that.
+func Due(head *ledger.Head, slot uint8, clock chain.Time, wasSkipped bool) (due, place time.Duration) {
 	interval := uint64(head.Settings.BlockInterval)
 	offset := interval * (uint64(slot) * 382 % 1000) / 1000
-	earliest := uint64(head.Time) + interval/5
+	least := interval / 5
+	if wasSkipped && head.Gap() > 0 {
+		least = interval
+	}
+	earliest := uint64(head.LastFull().Time) + least
 	onGrid := chain.Time(earliest + interval - (earliest+interval-offset)%interval)
 	// The upper bound keeps a parent from the future, or a slow clock, from stopping the ledger. The
 	// lower gives nearby commits a moment to join the attendance.
-	place = min(onGrid.Since(clock), chain.Duration(interval+interval/5)).Std()
+	place = min(onGrid.Since(clock), chain.Duration(interval+least)).Std()
+	if head.IsQuick() {
+		return max(place, 0), place
+	}
 	return max(place, head.Settings.BlockInterval.Std()/50), place
 }

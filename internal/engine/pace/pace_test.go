@@ -40,7 +40,7 @@ func TestNoClockMakesABlockWaitLong(t *testing.T) {
 		head := &ledger.Head{Time: ledgertest.Epoch}
 		head.Settings.BlockInterval = chain.Duration(rapid.IntRange(100, 10_000).Draw(t, "interval"))
 		clock := ledgertest.Epoch + chain.Time(rapid.IntRange(0, 200_000).Draw(t, "clock")) - 100_000
-		wait, _ := Due(head, rapid.Byte().Draw(t, "slot"), clock)
+		wait, _ := Due(head, rapid.Byte().Draw(t, "slot"), clock, false)
 		require.Positive(t, wait)
 		require.Less(t, wait, 2*head.Settings.BlockInterval.Std())
 	})

@@ -80,7 +80,7 @@ func (o *order) admits(statement chain.Statement, grounds Grounds) bool {
 func (p *Pen) dropOvertaken(at chain.Position) {
 	var attends *order
 	for _, o := range p.orders {
-		if slices.ContainsFunc(o.ballots, func(b ballot) bool { return b.Kind == chain.KindCommit }) {
+		if !o.grounds.IsQuick && slices.ContainsFunc(o.ballots, func(b ballot) bool { return b.Kind == chain.KindCommit }) {
 			attends = o
 		}
 	}

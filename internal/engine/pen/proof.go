@@ -19,6 +19,8 @@ type Grounds struct {
 	// Opening, Lock and Locked are as in signer.Proof.
 	Opening, Lock *chain.Certificate
 	Locked        *chain.Header
+	// IsQuick means that the locked block is a quick one, for which no attendance is recorded.
+	IsQuick bool
 }
 
 // A prover gets one request past the signer's doubts, in a job.

@@ -7,19 +7,19 @@ import (
 	"harbor/internal/engine/peerset"
 )
 
-// helpers chooses those to whom this validator, as the leader, hands its chores.
-func (p *Proposer) helpers(h *height.Height, wanted func(h *height.Height, name string) bool) peerset.Helpers {
-	seats := h.Schedule.Seats(h.Round.Round, func(seat int) bool { return p.Rider.Hears(seat) && wanted(h, h.Member(seat).Name) })
+// helpers chooses those to whom this validator, as the leader, hands its chores for the block at some place in its turn.
+func (p *Proposer) helpers(h *height.Height, place uint64, wanted func(h *height.Height, name string) bool) peerset.Helpers {
+	seats := h.Schedule.Seats(h.Round.Round+uint32(place), func(seat int) bool { return p.Rider.Hears(seat) && wanted(h, h.Member(seat).Name) })
 	return p.Peers.Helpers(seats, p.Uptime())
 }
 
-// hasJustSigned reports whether the parent's attendance holds a validator's commit, or this node has its
-// commit of the parent. So the last leader cannot choose the next one's helpers by leaving others out.
+// hasJustSigned reports whether the newest attendance holds a validator's commit, or this node has its
+// commit of the last full block. So the last leader cannot choose the next one's helpers by leaving others out.
 func hasJustSigned(h *height.Height, name string) bool {
 	if _, absent := slices.BinarySearch(h.Parent.Absent, name); !absent {
 		return true
 	}
-	_, committed := h.CommittedParent(name)
+	_, committed := h.CommittedFull(name)
 	return committed
 }
 

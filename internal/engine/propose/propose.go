@@ -5,6 +5,8 @@
 //  3. One part opens the block, with its time, attendance and deliveries. Every node then starts to run it.
 //  4. Once the last part has been run here too, the voter signs the header, and this part completes the Proposal.
 //
+// On a quick ledger the stream may be cut into several blocks, each with an outline in place of the signed header (quick.go).
+//
 // Nothing here bears on safety: every validator checks and runs the block for itself.
 package propose
 
@@ -17,6 +19,7 @@ import (
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/consensus"
+	"harbor/internal/engine/ahead"
 	"harbor/internal/engine/attendance"
 	"harbor/internal/engine/carry"
 	"harbor/internal/engine/flow"
@@ -49,20 +52,25 @@ type Proposer struct {
 	Checker    *verify.Intake
 	Deliveries *mempool.Deliveries
 	Prover     *prove.Prover
+	Ahead      *ahead.Blocks
 	// Waiting returns the bytes of fresh transactions that are meant for the block of a height, and not among the Offers.
 	Waiting func(*height.Height) int
 
 	// exhausted means that the newest block ran out of work.
 	exhausted bool
+	quickState
 }
 
 // OnFinal takes a block that has been saved.
-func (p *Proposer) OnFinal(executed *ledger.Executed) { p.exhausted = executed.IsExhausted() }
+func (p *Proposer) OnFinal(executed *ledger.Executed) {
+	p.exhausted = executed.IsExhausted()
+	p.count(executed.Block, executed.Body.Txs)
+}
 
 // Builds reports whether this validator is to make a new block in the current round.
 func (p *Proposer) Builds(h *height.Height) bool {
-	return h.Leads() && !h.Round.Block.State().IsVerdict() && h.Lock() == nil && h.Final() == nil &&
-		!h.Signed(chain.KindSkip) && !h.Signed(chain.KindProposal) && p.Seat.TakesPart(h) && p.Seat.MaySign(h) && p.CanBuild(h)
+	return h.Leads() && !h.Round.Block.State().IsVerdict() && h.Lock() == nil && h.Final() == nil && (h.FullCommit != nil || h.Number == 1) &&
+		!h.Signed(chain.KindPrepare) && !h.Signed(chain.KindSkip) && !h.Signed(chain.KindProposal) && p.Seat.TakesPart(h) && p.Seat.MaySign(h) && p.CanBuild(h)
 }
 
 // CanBuild reports whether any new block of h could be valid.
@@ -82,11 +90,11 @@ func (p *Proposer) makesOnlyEmptyBlocks(h *height.Height) bool {
 	return h.Failed >= seat.MostKeptBlocks || p.Seat.KeepsEnough(h)
 }
 
-func (p *Proposer) moment(h *height.Height) lead.Moment {
+func (p *Proposer) moment(h *height.Height, t ahead.Target, start time.Duration) lead.Moment {
 	opensFrom := attendance.OpensFrom(h)
-	due := max(h.RoundStart(), opensFrom)
+	due := max(start, opensFrom)
 	moment := lead.Moment{
-		Due: due, Delay: due - h.RoundStart(), OpenFrom: opensFrom, Work: p.Window.Work, Sending: p.Window.Sending, Part: h.Round.Block.Stream().PartBytes(),
+		Due: due, Delay: due - start, OpenFrom: opensFrom, Work: p.Window.Work, Sending: p.Window.Sending, Part: t.Stream().PartBytes(),
 		Scarce: p.exhausted, Checking: p.Checker.HoldsFrom(due, p.appetite(h)),
 	}
 	if !p.makesOnlyEmptyBlocks(h) {
@@ -110,8 +118,9 @@ func (p *Proposer) CheckForwards(h *height.Height, alarm *pace.Alarm) {
 		return
 	}
 	neededAt := pace.Never
-	if p.Builds(h) {
-		neededAt = h.Round.Lead.NeededAt(p.moment(h))
+	if t, found := p.target(h, alarm.Now); found {
+		moment, quickAt := p.plan(h, t, alarm.Now)
+		neededAt = min(t.Lead.NeededAt(moment), quickAt)
 	} else if p.Router.Carrier.HasRiders() {
 		neededAt = h.RoundStart() - pace.LongestTrip/4
 	}
@@ -120,40 +129,77 @@ func (p *Proposer) CheckForwards(h *height.Height, alarm *pace.Alarm) {
 
 // Advance sends this leader's next part if one is due, and reports whether it did.
 func (p *Proposer) Advance(h *height.Height, alarm *pace.Alarm) bool {
-	if !p.Builds(h) || h.RoundStart() == consensus.Forever {
+	t, found := p.target(h, alarm.Now)
+	if !found || h.RoundStart() == consensus.Forever {
 		return false
 	}
-	block := h.Round.Block
-	if block.Stream().Len() == 0 && p.Pace.Greets() {
-		p.deal(h, &verify.Part{}, peerset.Helpers{}, spread.Early, alarm.Now)
+	if t.Place == 0 {
+		p.greet(h, t, alarm.Now)
 	}
-	cut, due := h.Round.Lead.Next(p.Offers, p.moment(h), alarm)
+	var cut lead.Cut
+	moment, quickAt := p.plan(h, t, alarm.Now)
+	isQuick := quickAt != pace.Never
+	if isQuick {
+		cut, isQuick = t.Lead.Quick(p.Offers, moment, quickAt, t.HasTxs(), alarm)
+	}
+	due := isQuick
+	if !due && !t.IsNextTurn {
+		cut, due = t.Lead.Next(p.Offers, moment, alarm)
+	}
 	if !due {
 		return false
 	}
-	// Every validator would check what has expired by the block's time, only to leave it out.
-	next := &verify.Part{Txs: slices.DeleteFunc(mempool.TxsOf(cut.Entries), func(tx *chain.Tx) bool { return tx.Guard.Expiry < h.Stamp }), Checked: true}
-	if cut.Opens {
-		next.Opening = p.opening(h)
+	if quickAt != pace.Never {
+		cut.Haste = max(cut.Haste, spread.Late)
 	}
-	if cut.Opens || len(next.Txs) > 0 || !cut.Ends {
-		p.deal(h, next, p.helpers(h, hasJustSigned), cut.Haste, alarm.Now)
-	}
+	p.dealCut(h, t, cut, isQuick, alarm.Now)
 	if p.Window.Raise(h.RoundStart(), alarm.Now); cut.Ends {
-		block.End()
+		if t.End(); isQuick || t.Place > 0 {
+			p.outline(h, t, isQuick, alarm.Now)
+		}
 	}
 	return true
 }
 
-func (p *Proposer) deal(h *height.Height, next *verify.Part, helpers peerset.Helpers, haste spread.Haste, now time.Duration) {
+// greet goes before any part that helpers bring long before the proposal. Whoever has such a part alone takes its link for cut.
+func (p *Proposer) greet(h *height.Height, t ahead.Target, now time.Duration) {
+	if t.Stream().Len() == 0 && p.Pace.Greets() {
+		p.deal(h, t, &verify.Part{}, peerset.Helpers{}, spread.Early, now)
+	}
+}
+
+func (p *Proposer) dealCut(h *height.Height, t ahead.Target, cut lead.Cut, isQuick bool, now time.Duration) {
+	next, stamp := &verify.Part{Checked: true}, h.Stamp
+	if isQuick {
+		next.Opening = p.quickOpening(h)
+	} else if cut.Opens {
+		next.Opening = p.opening(h)
+	}
+	if h.Parent.Gap() > 0 {
+		stamp = p.AgreedTime()
+	}
+	// Every validator would check what has expired by the block's time, only to leave it out.
+	next.Txs = slices.DeleteFunc(mempool.TxsOf(cut.Entries), func(tx *chain.Tx) bool { return tx.Guard.Expiry < stamp })
+	hasContents := cut.Opens || len(next.Txs) > 0
+	if hasContents && !cut.Ends {
+		p.greet(h, t, now)
+	}
+	if hasContents || !cut.Ends {
+		p.deal(h, t, next, p.helpers(h, t.Place, hasJustSigned), cut.Haste, now)
+	}
+}
+
+func (p *Proposer) deal(h *height.Height, t ahead.Target, next *verify.Part, helpers peerset.Helpers, haste spread.Haste, now time.Duration) {
 	round := h.Round
-	err := round.Block.Deal(next, helpers, haste, now, func(letters []outbox.Letter) {
-		if h.Round == round && !h.Saving {
+	err := t.Deal(next, helpers, haste, now, func(letters []outbox.Letter) {
+		if t.Block != round.Block {
+			p.Out.Post(p.Window.Time(letters)...)
+		} else if h.Round == round && !h.Saving {
 			p.Router.Deal(h, p.Window.Time(letters))
 		}
 	})
 	if err != nil {
-		p.Fail(fmt.Errorf("cutting block %d: %w", h.Number, err))
+		p.Fail(fmt.Errorf("cutting block %d: %w", t.Stream().Position().Height, err))
 	}
 }
 
@@ -164,8 +210,8 @@ func (p *Proposer) opening(h *height.Height) *wire.Opening {
 	if h.Round.Round == 0 {
 		o.Rules = ledger.QuorumRules(h.Set, p.Peers.RulesOf)
 	}
-	if h.ParentCommit != nil {
-		o.Attendance = h.ParentTally.Attendance(h.ParentCommit)
+	if h.FullCommit != nil {
+		o.Attendance = h.FullTally.Attendance(h.FullCommit)
 	}
 	// A halted ledger has no valid block without a packet.
 	if p.makesOnlyEmptyBlocks(h) && !p.IsHalted(h.Parent) {
@@ -181,12 +227,12 @@ func (p *Proposer) opening(h *height.Height) *wire.Opening {
 	return o
 }
 
-// OnVoid takes the cause for which this validator's own block came to nothing.
+// OnVoid takes the cause for which this validator's own block came to nothing. One that was dealt ahead may just not fit its parent.
 func (p *Proposer) OnVoid(h *height.Height, cause error) {
 	if errors.Is(cause, ledger.ErrHalted) || errors.Is(cause, ledger.ErrRetired) {
 		// The lease ended, or the packet went stale, since this leader began its block.
 		*p.Deliveries = mempool.Deliveries{}
-	} else {
+	} else if !h.Round.Block.IsAhead() {
 		p.Fail(fmt.Errorf("building block %d: %w", h.Number, cause))
 	}
 }
@@ -195,8 +241,11 @@ func (p *Proposer) OnVoid(h *height.Height, cause error) {
 func (p *Proposer) Proposal(h *height.Height, statement chain.Statement) *wire.Proposal {
 	proposal := &wire.Proposal{Vote: chain.Vote{Statement: statement}, Header: h.Blocks[statement.Block].Header, Lock: h.Lock()}
 	if proposal.Lock == nil {
-		proposal.Parts, proposal.Spare = uint8(h.Round.Block.Stream().Len()), uint32(h.Round.Lead.Spare(p.Waiting(h)))
+		proposal.Parts, proposal.Spare = uint8(h.Round.Block.Stream().Len()), p.spare(h)
 	}
-	proposal.Collectors = voting.Collectors(p.helpers(h, isAround))
+	proposal.Collectors = voting.Collectors(p.helpers(h, 0, isAround))
 	return proposal
 }
+
+// spare returns the room that this leader's turn has left.
+func (p *Proposer) spare(h *height.Height) uint32 { return uint32(h.Round.Lead.Spare(p.Waiting(h))) }

@@ -108,6 +108,12 @@ func (s *Search) hold(awaitsParts bool) (hold catchup.Hold) {
 	if h.Self >= 0 && s.Seat.Twin() == "" && (!h.Behind || hold.AfterClaim > 0) {
 		hold.Until = h.OnGrid + s.Pace.LedgersPatience()
 	}
+	// Quick blocks have no due time, and a node that gave each of them that long would never draw level.
+	if s.Pace.Gap() > 0 {
+		if hold.Until = min(hold.Until, h.OpenedAt+s.Pace.Cycle()); hold.AfterClaim == grace {
+			hold.AfterClaim = min(grace, s.Pace.Cycle())
+		}
+	}
 	return hold
 }
 

@@ -9,6 +9,7 @@
 package roundblock
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -70,9 +71,13 @@ type Block struct {
 	parent   verify.Parent
 	state    State
 	isOwn    bool
+	hasTxs   bool
 	stream   *spread.Stream
 	run      *execute.Run
 	proposal *wire.Proposal
+	// outline stands in for the proposal until the block has been run. It came at outlinedAt.
+	outline    *wire.Proposal
+	outlinedAt time.Duration
 	// checking counts the parts that are being checked.
 	checking int
 	tab      wire.Tab
@@ -103,7 +108,7 @@ func (b *Block) Run() *execute.Run { return b.run }
 func (b *Block) Proposal() *wire.Proposal { return b.proposal }
 
 // IsBegun reports whether the leader has shown any sign of the block.
-func (b *Block) IsBegun() bool { return b.proposal != nil || b.stream.IsBegun() }
+func (b *Block) IsBegun() bool { return b.proposal != nil || b.outline != nil || b.stream.IsBegun() }
 
 // IsOpen reports whether the block's opening is here.
 func (b *Block) IsOpen() bool { return b.run.IsOpen() }
@@ -140,7 +145,29 @@ func (b *Block) MayBecome(hash chain.Hash) bool {
 }
 
 // IsWhole reports whether all the parts that the proposal counts are here.
-func (b *Block) IsWhole() bool { return b.proposal != nil && b.stream.IsWhole(int(b.proposal.Parts)) }
+func (b *Block) IsWhole() bool {
+	end := cmp.Or(b.proposal, b.outline)
+	return end != nil && b.stream.IsWhole(int(end.Parts))
+}
+
+// Outline returns the leader's word that the block has all its parts, or nil if it has sent none.
+func (b *Block) Outline() *wire.Proposal { return b.outline }
+
+// OutlinedAt returns the uptime at which that was taken, or 0.
+func (b *Block) OutlinedAt() time.Duration { return b.outlinedAt }
+
+// TakeOutline takes the round's first, which arrived then by the wall clock.
+func (b *Block) TakeOutline(outline *wire.Proposal, arrived chain.Time, now time.Duration) {
+	b.outline, b.outlinedAt, b.Trace.Proposed = outline, max(now, 1), arrived
+	b.stream.Expect(int(outline.Parts), now)
+	b.close(int(outline.Parts))
+}
+
+// IsAhead reports whether the block was begun before its parent was final.
+func (b *Block) IsAhead() bool { return b.stream.Position().Height > b.parent.Head.Height+1 }
+
+// HasTxs reports whether this leader has dealt any.
+func (b *Block) HasTxs() bool { return b.hasTxs }
 
 // Stamp records the first time that a stage of the Trace is reached.
 func (b *Block) Stamp(stage *chain.Time) {
@@ -157,9 +184,15 @@ func (b *Block) Deal(part *verify.Part, helpers peerset.Helpers, haste spread.Ha
 		for _, tx := range part.Txs {
 			contents.Txs = append(contents.Txs, tx.Raw)
 		}
-		data = contents.Encode(b.config.Past.finder(b.stream.Position().Round))
+		var finder compact.Finder
+		// A reference counts back from the parent.
+		if !b.IsAhead() {
+			finder = b.config.Past.finder(b.stream.Position().Round)
+		}
+		data = contents.Encode(finder)
 	}
 	b.put(b.stream.Len(), part)
+	b.hasTxs = b.hasTxs || len(part.Txs) > 0
 	b.Stamp(&b.Trace.FirstPart)
 	return b.stream.Deal(data, helpers, haste, now, send)
 }
@@ -204,7 +237,7 @@ func (b *Block) Judge() (judged bool, _ *chain.Block, cause error) {
 	}
 	b.Stamp(&b.Trace.Executed)
 	switch result, err := b.run.Result, b.run.Err; {
-	case err == nil && (b.isOwn || result.Hash == b.proposal.Vote.Block):
+	case err == nil && (b.isOwn || b.outline != nil || result.Hash == b.proposal.Vote.Block):
 		b.state = Valid
 		return true, result.Block, nil
 	case b.isOwn:

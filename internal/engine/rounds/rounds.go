@@ -12,11 +12,11 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/consensus"
+	"harbor/internal/engine/ahead"
 	"harbor/internal/engine/attendance"
 	"harbor/internal/engine/carry"
 	"harbor/internal/engine/flow"
 	"harbor/internal/engine/height"
-	"harbor/internal/engine/lead"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/part"
 	"harbor/internal/engine/peerset"
@@ -27,6 +27,7 @@ import (
 	"harbor/internal/engine/verify"
 	"harbor/internal/engine/voting"
 	"harbor/internal/ledger"
+	"harbor/internal/storage/blockstore"
 )
 
 // A Planner opens one node's heights and rounds.
@@ -41,10 +42,14 @@ type Planner struct {
 	Window     *flow.Window
 	Verifier   *verify.Verifier
 	Past       *roundblock.Past
+	Ahead      *ahead.Blocks
+	Blocks     *blockstore.Store
 
 	bench pace.Bench
 	// lastRoute is that of the newest round, whose failures the next height's route allows for.
 	lastRoute *voting.Route
+	// tenure is that of the newest height.
+	tenure *height.Tenure
 }
 
 // OpenHeight returns the height after a final block, as entered at an uptime. It has no round yet.
@@ -52,17 +57,21 @@ func (p *Planner) OpenHeight(parent *ledger.Head, commit *chain.Certificate, now
 	set := parent.NextSigners
 	self := p.Seat.In(set)
 	p.Peers.Seat(set, self)
-	p.Peers.NoteAttendance(parent.Absent)
+	if !parent.IsQuick() {
+		p.Peers.NoteAttendance(parent.Absent)
+	}
+	p.Pace.SetGap(parent.Gap().Std())
 	p.Pace.SetInterval(parent.Settings.BlockInterval.Std())
 	h := &height.Height{
 		Set: set, Tally: p.Tallies.Enter(parent, commit), Blocks: map[chain.Hash]*chain.Block{},
-		Parent: parent, ParentCommit: commit, ParentTally: p.Tallies.At(parent.Height), EnteredAt: p.Now(),
+		Parent: parent, ParentCommit: commit, OpenedAt: now, EnteredAt: p.Now(),
 		Forecast: height.ForecastAfter(parent, func(seat int) bool { return p.Rider.MayLead(seat, now) }),
 	}
+	h.Tenure, p.tenure = p.tenureAfter(parent, now), &h.Tenure
 	var leeway time.Duration
-	h.Awaited, leeway = p.Attendance.Plan(parent)
+	h.Awaited, leeway = p.Attendance.Plan(parent, h.BegunAt)
 	clock := p.AgreedTime()
-	wait, place := pace.Due(parent, p.Slot, clock)
+	wait, place := pace.Due(parent, p.Slot, clock, h.FullCommit != nil && h.FullCommit.Round > 0)
 	// Entry nodes learn only now what the parent lacks, and must send that across the world.
 	if commit != nil && commit.Round > 0 {
 		wait = max(wait, 2*p.Pace.Gather())
@@ -73,12 +82,34 @@ func (p *Planner) OpenHeight(parent *ledger.Head, commit *chain.Certificate, now
 	}
 	h.Rules = consensus.New(consensus.Height{
 		Number: parent.Height + 1, Schedule: parent.Schedule(0),
-		Self: self, Due: due, Leeway: leeway, Patience: patience, Beat: p.Pace.Beat(), Gather: p.Pace.Gather(),
+		Self: self, Due: due, Leeway: leeway, Patience: patience, Beat: p.Pace.Beat(), Gather: p.Pace.Gather(), Hurries: parent.Gap() > 0,
 		ClockAllowance: parent.Settings.ClockAllowance, LeaseEnd: parent.LeaseEnd,
 	}, now)
 	h.OnGrid, h.Stamp, h.DueAt = now+place, clock.Add(chain.DurationOf(wait)), h.EnteredAt.Add(chain.DurationOf(wait))
 	h.Benched = h.Leader() != self && p.bench.Holds(h.Member(h.Leader()).Name, now)
+	// A quorum has given up on this leader, though its last quick block was locked.
+	h.Benched = h.Benched || parent.IsQuick() && commit.Round > 0
 	return h
+}
+
+// tenureAfter returns what the height after a block has in common with the rest of its turn.
+func (p *Planner) tenureAfter(parent *ledger.Head, now time.Duration) height.Tenure {
+	if p.tenure != nil && p.tenure.Turn == parent.NextTurn() && p.tenure.FullTally == p.Tallies.At(parent.LastFull().Height) {
+		return *p.tenure
+	}
+	full := parent.LastFull().Height
+	return height.Tenure{Turn: parent.NextTurn(), BegunAt: now, FullCommit: p.Tallies.Commit(full), FullTally: p.Tallies.At(full)}
+}
+
+// findFullCommit looks in the log for what a node that has started within a turn needs to end it. Peers may be yet to bring that.
+func (p *Planner) findFullCommit(h *height.Height) {
+	if h.FullCommit != nil || !h.Parent.IsQuick() {
+		return
+	}
+	if header, err := p.Blocks.Header(h.Parent.LastFull().Height); err == nil {
+		h.FullCommit = &header.Certificate
+		h.FullTally.Reach(header.Certificate.Round)
+	}
 }
 
 // PrepareToLead has the recent blocks indexed, if this validator will soon make one that refers to them.
@@ -88,10 +119,10 @@ func (p *Planner) PrepareToLead(h *height.Height) {
 	}
 }
 
-// OpenRound gives h the round that its rules have reached.
-func (p *Planner) OpenRound(h *height.Height, now time.Duration) {
+// NewBlock starts the block of a position, whose leader has that seat in the set of h.
+func (p *Planner) NewBlock(h *height.Height, at chain.Position, leader int) *roundblock.Block {
 	// The next height keeps the stream, which must not keep this height, and so every one before it.
-	set, leader := h.Set, h.Leader()
+	set := h.Set
 	blocks := roundblock.Config{
 		Config: spread.Config{
 			Domain: p.Domain, Peers: p.Peers, Pace: p.Pace, BlockBytes: p.Window.OwnBytes, Sending: p.Window.Sending, Work: p.Work,
@@ -100,17 +131,19 @@ func (p *Planner) OpenRound(h *height.Height, now time.Duration) {
 		Verifier: p.Verifier, Background: p.Window.Checking(p.Background), Past: p.Past,
 		OnPart: p.Window.Count, Clock: p.Now,
 	}
-	round := &height.Round{
-		Position: h.Position(), Route: voting.NewRoute(p.Peers, p.Pace, leader),
-		Block: roundblock.New(blocks, verify.Parent{Head: h.Parent, Commit: h.ParentCommit}, h.Position(), leader),
-	}
+	return roundblock.New(blocks, verify.Parent{Head: h.Parent, Commit: h.FullCommit}, at, leader)
+}
+
+// OpenRound gives h the round that its rules have reached.
+func (p *Planner) OpenRound(h *height.Height, now time.Duration) {
+	leader := h.Leader()
+	round := &height.Round{Position: h.Position(), Route: voting.NewRoute(p.Peers, p.Pace, leader)}
+	p.findFullCommit(h)
+	round.Block, round.Lead = p.Ahead.Enter(h, now)
 	if h.Round != nil {
 		round.Route = h.Round.Route.Next(leader)
 	} else if p.lastRoute != nil {
 		round.Route.Follow(p.lastRoute)
-	}
-	if leader == h.Self {
-		round.Lead = lead.New(p.Pace, now)
 	}
 	h.Round, p.lastRoute = round, round.Route
 }
@@ -155,8 +188,14 @@ func (p *Planner) Took(h *height.Height) time.Duration {
 	if h.Round.Block.Proposal() == nil || h.Final().Round != h.Round.Round || h.Behind {
 		return 0
 	}
+	if h.IsQuick(h.Final().Block) {
+		return max(p.Uptime()-workableAt(h), 1)
+	}
 	return max(p.Uptime()-h.Due, 1)
 }
+
+// workableAt returns when this node had both the outline of the block of h and its parent.
+func workableAt(h *height.Height) time.Duration { return max(h.Round.Block.OutlinedAt(), h.OpenedAt) }
 
 // Trace completes the record of the final block of h, which has just been saved.
 func (p *Planner) Trace(h *height.Height, header *chain.Header) (t trace.Block) {
@@ -168,18 +207,27 @@ func (p *Planner) Trace(h *height.Height, header *chain.Header) (t trace.Block) 
 	}
 	t.Height, t.Round, t.Leader = header.Height, round, h.Member(h.Schedule.Leader(round)).Name
 	t.Txs, t.Stamp, t.Entered, t.Due, t.Final = int(header.TxCount), header.Time, h.EnteredAt, h.DueAt, p.Now()
+	if h.Round.Block.Outline() != nil {
+		t.Due = t.Stamp
+	}
 	return t
 }
 
 // OnFinal learns from the saved block of h. took is what Took returned as it was saved.
 func (p *Planner) OnFinal(h *height.Height, block *chain.Block, took time.Duration) {
-	if took > 0 {
+	switch {
+	case took == 0:
+	case block.IsQuick():
+		p.Pace.ObserveQuick(took)
+	default:
 		// A block that may have waited for attendance says nothing of the pace, and clears no late leader.
 		isPlain := h.Leeway == 0
 		if late := p.Pace.IsLate(took - h.Leeway); !h.Benched && (late || h.Final().Round == 0 && isPlain) {
 			p.bench.Observe(h.Set, h.Schedule.Leader(0), late, p.Uptime())
 		}
-		if isPlain {
+		if isPlain && h.Round.Block.Outline() != nil {
+			p.Pace.Observe(p.Uptime() - workableAt(h) + p.Peers.TripTo(h.Leader())/2)
+		} else if isPlain {
 			p.Pace.Observe(p.Uptime() - h.RoundStart())
 		}
 	}

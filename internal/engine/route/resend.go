@@ -48,11 +48,11 @@ func (r *Router) Subscribe(h *height.Height, p *peerset.Peer, vote *chain.Vote) 
 	}
 }
 
-// SendDecision gives a validator the best certificate that this node has of a height, which is h or its parent.
+// SendDecision gives a validator the best certificate that this node has of a height, which is h or one just before.
 func (r *Router) SendDecision(h *height.Height, p *peerset.Peer, number uint64) {
 	certificate := cmp.Or(h.Final(), h.Lock())
-	if number == h.Parent.Height {
-		certificate = h.ParentCommit
+	if number < h.Number {
+		certificate = r.Tallies.Commit(number)
 	}
 	if certificate != nil && certificate.Height == number && p.Seat >= 0 && r.Affords(p, peerset.CostOfAnswer) {
 		r.sendCertificate(peerset.To(p), certificate)
@@ -81,6 +81,9 @@ func IsSigned(proposal *wire.Proposal) bool {
 
 // sendVotes sends again what this validator has said in the current round and the peer should have.
 func (r *Router) sendVotes(h *height.Height, p *peerset.Peer) {
+	if outline := h.Round.Block.Outline(); h.Leads() && outline != nil && outline.Seal != (chain.Signature{}) {
+		r.Out.Send(outbox.Vote, peerset.To(p), &wire.Message{Proposal: outline})
+	}
 	memory := r.Seat.Signed()
 	if !r.Seat.TakesPart(h) || memory.Position != h.Round.Position {
 		return

@@ -47,13 +47,18 @@ func (r *Router) Propose(proposal *wire.Proposal) {
 // Cast sends this validator's prepare or commit of some round to those who collect it.
 func (r *Router) Cast(h *height.Height, round *height.Round, vote chain.Vote) {
 	way := round.Route
-	if vote.Kind == chain.KindCommit {
+	endsTurn := vote.Kind == chain.KindCommit && !h.IsQuick(vote.Block)
+	if endsTurn {
 		way.Window = r.Window.OfferAfterBlock()
 	}
 	r.Out.Post(way.Cast(vote, r.Uptime())...)
 	if vote.Kind == chain.KindPrepare {
 		r.sendRound(h, vote, 0, way.Seats()...)
 		round.Block.Stamp(&round.Block.Trace.Prepared)
+		return
+	}
+	if !endsTurn {
+		r.sendRound(h, vote, 0, way.Seats()...)
 		return
 	}
 	r.sendRound(h, vote, way.Window, slices.Concat(h.Forecast[0], way.Seats())...)
@@ -65,13 +70,13 @@ func (r *Router) Cast(h *height.Height, round *height.Round, vote chain.Vote) {
 	}
 }
 
-// Attend sends a leader of h this validator's commit of the parent, for the attendance record.
+// Attend sends a leader of h this validator's commit of the last full block, for the attendance record.
 func (r *Router) Attend(h *height.Height, leader int) {
-	if h.ParentCommit == nil || h.Behind {
+	if h.FullCommit == nil || h.MissesTurn() {
 		return
 	}
-	if self := r.Seat.In(h.ParentTally.Set()); self >= 0 {
-		if vote, signed := h.ParentTally.Vote(h.ParentCommit.Statement, self); signed {
+	if self := r.Seat.In(h.FullTally.Set()); self >= 0 {
+		if vote, signed := h.FullTally.Vote(h.FullCommit.Statement, self); signed {
 			r.Out.Send(outbox.Vote, r.Peers.ToSeat(leader), &wire.Message{Vote: &wire.Vote{Vote: vote, Window: r.Window.Offered()}})
 			r.sendRound(h, vote, r.Window.Offered(), leader)
 		}

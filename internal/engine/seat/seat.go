@@ -59,7 +59,7 @@ func Grounds(h *height.Height) pen.Grounds {
 		grounds.Lock = final
 	}
 	if lock := grounds.Lock; lock != nil && h.Blocks[lock.Block] != nil {
-		grounds.Locked = &h.Blocks[lock.Block].Header
+		grounds.Locked, grounds.IsQuick = &h.Blocks[lock.Block].Header, h.IsQuick(lock.Block)
 	}
 	return grounds
 }

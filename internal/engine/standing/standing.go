@@ -17,6 +17,12 @@ const toleratedLag = 3
 // Trails reports whether a node at one height is too far behind another to answer, or to take a turn.
 func Trails(height, other uint64) bool { return other > height && other-height > toleratedLag }
 
+// trailsInTurns is Trails where so many blocks may make one turn. It may excuse an idle ledger's node for longer, and so cannot
+// stand in for Trails in a Proof.
+func trailsInTurns(height, other, perTurn uint64) bool {
+	return other > height && Trails(0, (other-height)/max(perTurn, 1))
+}
+
 // Claims weighs what peers say of their heights. Less than a third of the power cannot make a node
 // think that it is behind.
 type Claims struct {
@@ -32,8 +38,8 @@ type Claims struct {
 	// Behind means that the current height is already decided, if that third is to be believed.
 	Behind bool
 
-	height uint64
-	set    *chain.Set
+	height, perTurn uint64
+	set             *chain.Set
 	// joined means that the node has, since it started, reached the height that its peers were at.
 	joined bool
 }
@@ -43,6 +49,8 @@ type View struct {
 	// Height is the one being decided, and HeadTime the time of the block before.
 	Height   uint64
 	HeadTime chain.Time
+	// BlocksPerTurn is above 1 on a quick ledger.
+	BlocksPerTurn uint64
 	// Seated means that the node is in that height's set.
 	Seated bool
 	// Replaying means that its own log holds that height.
@@ -61,7 +69,7 @@ func (c *Claims) Weigh(v View) (joins bool) {
 	if v.Height != c.height && v.HeadTime < c.StartTime {
 		c.joined = false
 	}
-	c.height = v.Height
+	c.height, c.perTurn = v.Height, v.BlocksPerTurn
 	if set := c.Peers.Members(); c.set == nil || set.Hash() != c.set.Hash() {
 		c.set, c.NetworkHeight = set, 0
 	}
@@ -160,4 +168,6 @@ func (c *Claims) isHaltedWithAThird() bool {
 }
 
 // CaughtUp reports whether the node's state is recent enough to answer from, by what peers have said.
-func (c *Claims) CaughtUp() bool { return c.joined && !Trails(c.height, c.NetworkHeight) }
+func (c *Claims) CaughtUp() bool {
+	return c.joined && !trailsInTurns(c.height, c.NetworkHeight, c.perTurn)
+}

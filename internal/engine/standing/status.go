@@ -69,7 +69,7 @@ func (w *Watcher) OnStatus(h *height.Height, p *peerset.Peer, status *wire.Statu
 	if !status.Ask {
 		w.Recovery.OnReply(p, status)
 	}
-	w.Peers.SetTrails(p, Trails(status.Position.Height, h.Number))
+	w.Peers.SetTrails(p, trailsInTurns(status.Position.Height, h.Number, w.Pace.BlocksPerTurn()))
 	w.Sync.OnStatus(p.ID, status, w.Sync.PowerOf(h.Parent, p.Keys))
 	w.Weigh(h)
 	return isGreeting

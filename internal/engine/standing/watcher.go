@@ -144,7 +144,7 @@ func (w *Watcher) NoteHeight(h *height.Height, p *peerset.Peer, number uint64) {
 func (w *Watcher) Weigh(h *height.Height) {
 	w.onNews()
 	view := View{
-		Height: h.Number, HeadTime: h.Parent.Time, Seated: h.Self >= 0,
+		Height: h.Number, HeadTime: h.Parent.Time, Seated: h.Self >= 0, BlocksPerTurn: w.Pace.BlocksPerTurn(),
 		Replaying: w.isReplaying(h), Doubts: w.Sync.Doubts(h.Parent), Halted: w.IsHalted(h.Parent),
 	}
 	// A retired ledger's node answers without a quorum, so it must notice peers that are ahead under newer keys.

@@ -72,7 +72,7 @@ func (l *Link) Spare(h *height.Height, now time.Duration) {
 		l.Out.Post(l.Rider.Alight()...)
 	}
 	switch {
-	case l.IsFollower || !h.IsHistory() || h.BlocksBehind() <= uint64(farBehind/l.Pace.Period()):
+	case l.IsFollower || !h.IsHistory() || h.BlocksBehind() <= uint64(farBehind/l.Pace.Period())*l.Pace.BlocksPerTurn():
 		l.spareAt = 0
 	case l.spareAt == 0:
 		// On a good link a short gap is closed by then.

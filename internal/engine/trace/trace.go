@@ -19,7 +19,8 @@ type Block struct {
 
 	// Stamp is the time in the block's header.
 	Stamp chain.Time `json:"stamp"`
-	// Entered is when the node began the height, and Due when it expected the proposal of round 0.
+	// Entered is when the node began the height, and Due when it expected the proposal of round 0. For a block
+	// with an outline, that is the stamp.
 	Entered chain.Time `json:"entered"`
 	Due     chain.Time `json:"due"`
 	// FirstPart is when the leader first showed a sign of the block.

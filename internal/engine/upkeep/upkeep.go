@@ -161,7 +161,9 @@ func (k *Keeper) AfterBlock(machine *ledger.Machine, executed *ledger.Executed, 
 		}
 	}
 	k.txs += uint64(header.TxCount)
-	if due := isDue(header.Height, k.Genesis.Slot, k.txs, k.SnapshotStep); machine.State().IsOnDisk() {
+	// A node that starts from a full block has all that it needs to end the next turn.
+	head := machine.Head()
+	if due := !head.IsQuick() && isDue(head.Turn(), k.Genesis.Slot, k.txs, k.SnapshotStep); machine.State().IsOnDisk() {
 		k.checkpointAfterBlock(machine, commit, due)
 	} else if due || k.lacksSnapshot && !k.writing {
 		k.snapshot(machine, commit)

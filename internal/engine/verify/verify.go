@@ -103,7 +103,7 @@ type Part struct {
 	Checked bool
 }
 
-// A Parent is the newest final block, with its commit certificate if it has one.
+// A Parent is the newest final block, with the commit certificate of the last full block if that is at hand.
 type Parent struct {
 	Head   *ledger.Head
 	Commit *chain.Certificate
@@ -133,14 +133,17 @@ func (v *Verifier) Part(contents *wire.Contents, parent Parent, certified bool) 
 
 // attendance leaves to the ledger whether the block should have one, and of which statement.
 func (v *Verifier) attendance(attendance *chain.Certificate, parent Parent) error {
-	if attendance == nil || parent.Commit == nil {
+	if attendance == nil || parent.Head.Height == 0 {
 		return nil
 	}
-	known := make([]chain.Vote, parent.Head.Signers.Len())
-	for vote := range parent.Commit.Votes() {
-		known[vote.Signer] = vote
+	signers := parent.Head.FullSigners()
+	known := make([]chain.Vote, signers.Len())
+	if parent.Commit != nil {
+		for vote := range parent.Commit.Votes() {
+			known[vote.Signer] = vote
+		}
 	}
-	return v.Certificate(attendance, parent.Head.Signers, func(vote *chain.Vote) bool {
+	return v.Certificate(attendance, signers, func(vote *chain.Vote) bool {
 		return vote.Kind == chain.KindCommit && known[vote.Signer] == *vote
 	})
 }

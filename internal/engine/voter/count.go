@@ -15,7 +15,7 @@ import (
 // one of any other is passed over. An error is peerset.ErrEarly, or means that no honest peer would have sent it.
 func (v *Voter) OnVote(h *height.Height, p *peerset.Peer, m *wire.Vote) error {
 	vote, round := &m.Vote, h.Round
-	// Only the parent's certificate is at hand. Whoever asks for an older one must learn that there are blocks to fetch.
+	// Whoever asks for an older certificate than the parent's must learn that there are blocks to fetch.
 	if m.Subscribe && vote.Kind == chain.KindPrepare && vote.Height < h.Parent.Height && v.Affords(p, peerset.CostOfAnswer) {
 		v.Standing.Announce(h, peerset.To(p))
 	}
@@ -176,7 +176,7 @@ func (v *Voter) accept(h *height.Height, certificate *chain.Certificate) {
 		}
 	}
 	isNews := h.Needs(certificate.Statement)
-	if isNews && !h.Behind {
+	if isNews && !h.MissesTurn() {
 		v.Router.Publish(h, certificate)
 	}
 	if took := h.SkipTook(v.Uptime()); certificate.Kind == chain.KindSkip && isNews && took > v.Pace.Patience() {

@@ -18,7 +18,7 @@ func (v *Voter) situation(h *height.Height, now time.Duration) consensus.Situati
 		Now: now, Clock: v.Now(), MaySign: maySign, AwaitsRoll: !maySign && v.awaitsRoll(h), CanBuild: v.Builder.CanBuild(h),
 		OthersSkip: v.othersSkip(h, now), HalfSkips: halfSkips(h),
 		MayLackLock: len(v.Seat.AwaitedLocks(h)) > 0, Leader: presence, QuietSince: quietSince, RoundTrip: v.Rider.TripTo(h.Leader()), HeardAt: block.Stream().HeardAt,
-		WorkedAt: block.WorkedAt(now), Building: v.Builder.Builds(h), Built: block.Built(),
+		WorkedAt: block.WorkedAt(now), OutlinedAt: block.OutlinedAt(), Building: v.Builder.Builds(h), Built: block.Built(),
 	}
 }
 

@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"maps"
 	"slices"
 
 	"harbor/chain"
@@ -8,7 +9,7 @@ import (
 	"harbor/internal/ledger"
 )
 
-// watchedHeights is how far back a late vote still counts as attendance or as evidence.
+// watchedHeights is how far back a late vote still counts as attendance or as evidence. A quick ledger adds its longest turn.
 const watchedHeights = 8
 
 // Tallies holds the votes of the height being decided and of those just before.
@@ -19,26 +20,40 @@ type Tallies struct {
 	// all ends with the tally of height.
 	all    []*consensus.Tally
 	height uint64
-	// missed counts, by name, the blocks in a row whose attendance has left a validator out.
+	// commits has the newest blocks' certificates, by height.
+	commits map[uint64]*chain.Certificate
+	// missed counts, by name, the full blocks in a row whose attendance has left a validator out.
 	missed map[string]int
 }
 
 // Enter starts the tally of the height after head, whose commit certificate is given.
 func (t *Tallies) Enter(head *ledger.Head, commit *chain.Certificate) *consensus.Tally {
 	if t.height != head.Height {
-		// After a snapshot or at a start, the head gets an empty one for its attendance.
-		t.all = []*consensus.Tally{consensus.NewTally(head.Domain, head.Signers, t.Verify)}
+		// After a snapshot or at a start, the last full block gets an empty one for its attendance.
+		t.all, t.commits = []*consensus.Tally{consensus.NewTally(head.Domain, head.FullSigners(), t.Verify)}, nil
+		for range head.Height - head.LastFull().Height {
+			t.all = append(t.all, consensus.NewTally(head.Domain, head.Signers, t.Verify))
+		}
 	}
 	if commit != nil {
 		t.all[len(t.all)-1].Reach(commit.Round)
 	}
 	current := consensus.NewTally(head.Domain, head.NextSigners, t.Verify)
-	t.all = append(slices.Delete(t.all, 0, max(len(t.all)-watchedHeights, 0)), current)
+	watched := watchedHeights + head.MostQuickBlocks()
+	t.all, t.height = append(slices.Delete(t.all, 0, max(len(t.all)-int(watched), 0)), current), head.Height+1
+	if t.commits == nil {
+		t.commits = map[uint64]*chain.Certificate{}
+	}
+	t.commits[head.Height] = commit
+	maps.DeleteFunc(t.commits, func(height uint64, _ *chain.Certificate) bool { return height+head.MostQuickBlocks() < head.Height })
+	if head.IsQuick() {
+		return current
+	}
 	missed := make(map[string]int, len(head.Absent))
 	for _, name := range head.Absent {
 		missed[name] = t.missed[name] + 1
 	}
-	t.height, t.missed = head.Height+1, missed
+	t.missed = missed
 	return current
 }
 
@@ -49,6 +64,9 @@ func (t *Tallies) At(height uint64) *consensus.Tally {
 	}
 	return nil
 }
+
+// Commit returns the certificate of the parent or, on a quick ledger, of any block within a turn of it. It may be nil.
+func (t *Tallies) Commit(height uint64) *chain.Certificate { return t.commits[height] }
 
 // All returns every tally that is kept.
 func (t *Tallies) All() []*consensus.Tally { return t.all }

@@ -10,7 +10,7 @@ import (
 )
 
 // attendance remembers who signed each block of a ledger, and checks the reports of downtime that
-// the provider took from it.
+// the provider took from it. It passes over quick blocks, so its heights are turns.
 type attendance struct {
 	counter
 	timeline *timeline
@@ -31,13 +31,16 @@ type attended struct {
 }
 
 func (a *attendance) check(b *block) error {
-	if b.Height > 1 {
-		a.records[b.Height-2].signers.Signers = slices.Clone(b.attendance.Signers)
-		a.records[b.Height-2].recorder, a.records[b.Height-2].rules = b.Leader, b.rules
+	if b.isQuick() {
+		return nil
+	}
+	if b.turn > 1 {
+		a.records[b.turn-2].signers.Signers = slices.Clone(b.attendance.Signers)
+		a.records[b.turn-2].recorder, a.records[b.turn-2].rules = b.Leader, b.rules
 	}
 	record := attended{time: b.Time, providerHeight: b.ProviderHeight, newest: b.ProviderHeight}
-	if b.Height > 1 {
-		record.newest = max(record.newest, a.records[b.Height-2].newest)
+	if b.turn > 1 {
+		record.newest = max(record.newest, a.records[b.turn-2].newest)
 	}
 	for _, delivery := range b.deliveries {
 		if delivery.Packet != nil && b.Ledger != chain.ProviderID {
@@ -45,18 +48,18 @@ func (a *attendance) check(b *block) error {
 		}
 	}
 	a.records = append(a.records, record)
-	for i := range a.reports {
-		report := &a.reports[i]
-		if report.Height+1 != b.Height {
+	for _, report := range a.reports {
+		if b.turn == 1 || report.Height != b.attendance.Height {
 			continue
 		}
+		report.Height = b.turn - 1
 		var openings []uint64
 		if opening, found := a.openingOf(&report.Downtime); found {
 			openings = append(openings, opening)
 		}
 		err := a.confirm(&report.Downtime, openings, b.rules)
 		if err == nil {
-			err = cmp.Or(a.confirmTerm(&report.Downtime), a.confirmOnset(report))
+			err = cmp.Or(a.confirmTerm(&report.Downtime), a.confirmOnset(&report))
 		}
 		if err != nil {
 			return fmt.Errorf("%s was reported as down, but %w", report.Validator, err)

@@ -20,6 +20,8 @@ type block struct {
 	txs         []*chain.Tx
 	// moves counts its marks of a move to newer rules, and rules is the version that it ran under.
 	moves, rules uint32
+	// turn is one more than the number of full blocks below it.
+	turn uint64
 	// results has one for each transaction, and last the block's own.
 	results []chain.Result
 }

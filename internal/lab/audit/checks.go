@@ -102,7 +102,7 @@ func consumerCheckers(r *record, t *timeline) ([]checker, error) {
 
 // inspect runs a ledger's blocks past its checkers, and returns the first violation.
 func inspect(r *record, checkers []checker) ([]Count, error) {
-	var height uint64
+	var height, quickBlocks uint64
 	rules := max(r.genesis.Rules, chain.FirstRules)
 	violation := func(c checker, err error) error {
 		return &Violation{c.counted().Invariant, r.genesis.Name, height, err.Error()}
@@ -114,7 +114,9 @@ func inspect(r *record, checkers []checker) ([]Count, error) {
 			return nil, fmt.Errorf("the audit could not read block %d of %s: %w", height+1, r.genesis.Name, err)
 		}
 		height, rules = height+1, rules+b.moves
-		b.rules = rules
+		if b.rules, b.turn = rules, height-quickBlocks; b.isQuick() {
+			quickBlocks++
+		}
 		for _, c := range checkers {
 			if err := c.check(b); err != nil {
 				return nil, violation(c, err)

@@ -47,7 +47,7 @@ func (l *lease) check(b *block) error {
 const maturityBlocks = 600
 
 // maturity checks that a consumer acknowledges a provider height only after the maturity period
-// has passed, in time and in blocks, since that height's stake or a later one first signed.
+// has passed, in time and in full blocks, since that height's stake or a later one first signed.
 type maturity struct {
 	counter
 	provider     *timeline
@@ -59,8 +59,8 @@ type maturity struct {
 }
 
 type first struct {
-	providerHeight, height uint64
-	time                   chain.Time
+	providerHeight, turn uint64
+	time                 chain.Time
 }
 
 func newMaturity(genesis *chain.Genesis, provider *timeline) *maturity {
@@ -72,7 +72,7 @@ func (m *maturity) check(b *block) error {
 		m.oldRulesRead = packets[len(packets)-1].Header.Height
 	}
 	if len(m.firsts) == 0 || m.firsts[len(m.firsts)-1].providerHeight < b.ProviderHeight {
-		m.firsts = append(m.firsts, first{b.ProviderHeight, b.Height, b.Time})
+		m.firsts = append(m.firsts, first{b.ProviderHeight, b.turn, b.Time})
 	}
 	switch {
 	case b.MaturedThrough == m.acknowledged:
@@ -89,9 +89,9 @@ func (m *maturity) check(b *block) error {
 	since, settings := m.firsts[0], m.provider.moments[b.NextProviderHeight].settings
 	// A vote that shortens the period does not apply to the stake that had left before it.
 	period := m.provider.longest(max(b.MaturedThrough, m.oldRulesRead+1), b.NextProviderHeight, func(s *chain.Settings) chain.Duration { return s.MaturityPeriod })
-	if b.Time.Since(since.time) < period || b.Height-since.height < min(blocksIn(period, settings), maturityBlocks) {
+	if b.Time.Since(since.time) < period || b.turn-since.turn < min(blocksIn(period, settings), maturityBlocks) {
 		return fmt.Errorf("it acknowledges provider block %d only %v and %d blocks after that stake first signed",
-			b.MaturedThrough, b.Time.Since(since.time), b.Height-since.height)
+			b.MaturedThrough, b.Time.Since(since.time), b.turn-since.turn)
 	}
 	m.acknowledged = b.MaturedThrough
 	m.checked++

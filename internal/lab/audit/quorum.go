@@ -12,13 +12,19 @@ import (
 type quorums struct {
 	counter
 	provider *timeline
-	// signedWith is the P of the coming block, and previous the set that signed its parent.
+	// signedWith is the P of the coming block.
 	signedWith uint64
-	previous   *chain.Set
+	// full is the commit of the last full block, and fullSigners its set.
+	full        chain.Statement
+	fullSigners *chain.Set
+	turns       turns
 }
 
 func newQuorums(genesis *chain.Genesis, provider *timeline) *quorums {
-	return &quorums{counter: counter{invariant: Quorum}, provider: provider, signedWith: genesis.ProviderHeight}
+	return &quorums{
+		counter: counter{invariant: Quorum}, provider: provider, signedWith: genesis.ProviderHeight,
+		turns: turns{interval: genesis.Settings.BlockInterval, gap: genesis.BlockGap},
+	}
 }
 
 func (q *quorums) check(b *block) error {
@@ -33,13 +39,16 @@ func (q *quorums) check(b *block) error {
 		return err
 	}
 	q.checked++
+	if err := q.turns.check(b); err != nil || b.isQuick() {
+		return err
+	}
 	if b.Height > 1 {
-		if err := checkCommit(b.Domain, q.previous, b.attendance, b.Height-1, b.Parent); err != nil {
+		if err := checkCommit(b.Domain, q.fullSigners, b.attendance, q.full.Height, q.full.Block); err != nil {
 			return fmt.Errorf("the record of attendance: %w", err)
 		}
 		q.checked++
 	}
-	q.signedWith, q.previous = b.NextProviderHeight, set
+	q.signedWith, q.full, q.fullSigners = b.NextProviderHeight, b.certificate.Statement, set
 	return nil
 }
 

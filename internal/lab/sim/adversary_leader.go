@@ -44,11 +44,11 @@ func censorAttendance(_ *world, v *validator) cheat {
 		var kept []chain.Vote
 		var power uint64
 		for _, vote := range slices.Backward(slices.Collect(offer.Attendance.Votes())) {
-			if !head.Signers.IsQuorum(power) {
-				kept, power = append(kept, vote), power+head.Signers.Members()[vote.Signer].Power
+			if !head.FullSigners().IsQuorum(power) {
+				kept, power = append(kept, vote), power+head.FullSigners().Members()[vote.Signer].Power
 			}
 		}
-		offer.Attendance = new(chain.NewCertificate(head.Signers, kept))
+		offer.Attendance = new(chain.NewCertificate(head.FullSigners(), kept))
 	})
 }
 
@@ -102,14 +102,15 @@ func forger(v *validator, share float64, alter func(*ledger.Offer, *ledger.Head)
 // sees its engine's block, nor the prepare for that.
 func carefulForger(v *validator, alter func(*ledger.Offer, *ledger.Head)) cheat {
 	forge, hidden, begun := (&forgery{validator: v, alter: alter}).cheat(1), map[chain.Hash]bool{}, map[showing]bool{}
+	outlined := map[chain.Position]bool{}
 	return func(e *end, m *wire.Message) bool {
 		switch {
 		case m.Proposal != nil && m.Proposal.Lock == nil:
-			hidden[m.Proposal.Vote.Block] = true
+			hidden[m.Proposal.Vote.Block], outlined[m.Proposal.Vote.Position] = true, m.Proposal.IsOutline()
 			forge(e, m)
 			return true
 		case castsVote(m, chain.KindPrepare):
-			return hidden[m.Vote.Vote.Block]
+			return hidden[m.Vote.Vote.Block] || outlined[m.Vote.Vote.Position]
 		case m.Part == nil && m.Shard == nil:
 			return false
 		}
@@ -178,8 +179,8 @@ func (f *forgery) show(e *end, genuine *wire.Proposal) (forged bool) {
 func (f *forgery) forge(p *process, genuine *wire.Proposal) []*wire.Message {
 	v, c, head, position := f.validator, p.ledger, p.engine.Head(), genuine.Vote.Position
 	offer := ledger.Offer{Time: max(p.Now(), head.Time+1), Leader: v.name}
-	if head.Height > 0 {
-		offer.Attendance = &c.blocks[head.Height].Certificate
+	if head.Height > 0 && !genuine.IsQuick() {
+		offer.Attendance = &c.blocks[head.LastFull().Height].Certificate
 	}
 	// The machine leaves out whatever no block may hold. A wrong one would take repeats and the expired.
 	for _, o := range p.world.traffic.orders {
@@ -197,6 +198,9 @@ func (f *forgery) forge(p *process, genuine *wire.Proposal) []*wire.Message {
 	// Now and then it also misstates the outcome.
 	if f.careless && p.world.chance(0.1) {
 		header.State[0]++
+	}
+	if genuine.IsOutline() {
+		return p.world.stream(new(*genuine), offer, f.careless)
 	}
 	vote := c.signAs(v, chain.Statement{Kind: chain.KindProposal, Position: position, Block: header.Hash()})
 	return p.world.stream(&wire.Proposal{Vote: vote, Header: header, Collectors: genuine.Collectors}, offer, f.careless)

@@ -103,9 +103,9 @@ func (w *world) newRecord(head *ledger.Head) *record {
 	if head.Height == 0 {
 		return r
 	}
-	commit := r.ledger.blocks[head.Height].Certificate.Statement
+	commit := r.ledger.blocks[head.LastFull().Height].Certificate.Statement
 	r.honest = slices.Clone(r.ledger.ballots.byStatement[commit])
-	for _, member := range head.Signers.Members() {
+	for _, member := range head.FullSigners().Members() {
 		if v := w.validatorNamed(member.Name); v.cheat != nil {
 			r.cheats = append(r.cheats, r.ledger.signAs(v, commit))
 		}
@@ -115,7 +115,7 @@ func (w *world) newRecord(head *ledger.Head) *record {
 
 // leaveOut drops an honest validator's commit if a quorum remains, and reports whether it did.
 func (r *record) leaveOut(name string) bool {
-	set := r.head.Signers
+	set := r.head.FullSigners()
 	kept := slices.DeleteFunc(slices.Clone(r.honest), func(vote chain.Vote) bool { return set.Members()[vote.Signer].Name == name })
 	var power uint64
 	for _, vote := range slices.Concat(kept, r.cheats) {
@@ -132,7 +132,7 @@ func (r *record) certificate() *chain.Certificate {
 	if r.head.Height == 0 {
 		return nil
 	}
-	return new(chain.NewCertificate(r.head.Signers, slices.Concat(r.honest, r.cheats)))
+	return new(chain.NewCertificate(r.head.FullSigners(), slices.Concat(r.honest, r.cheats)))
 }
 
 // leaderAfter returns who would come first at a later height, if a builder's block had this attendance.
@@ -140,7 +140,7 @@ func (r *record) leaderAfter(builder string, ahead int) string {
 	next := *r.head
 	next.Height, next.Absent = next.Height+1, nil
 	if attendance := r.certificate(); attendance != nil {
-		for seat, member := range r.head.Signers.Members() {
+		for seat, member := range r.head.FullSigners().Members() {
 			if !attendance.Has(seat) {
 				next.Absent = append(next.Absent, member.Name)
 			}
@@ -148,7 +148,7 @@ func (r *record) leaderAfter(builder string, ahead int) string {
 	}
 	if next.Rota != nil {
 		next.Rota = next.Rota.Next(schedule.Block{
-			Height: next.Height, Parent: r.head.Hash, Leader: builder, Absent: next.Absent, Signers: next.NextSigners, Next: next.NextSigners,
+			Height: r.head.NextTurn(), Parent: r.head.Hash, Leader: builder, Absent: next.Absent, Signers: next.NextSigners, Next: next.NextSigners,
 		})
 	}
 	return leaderOf(next.Schedule(ahead), 0)

@@ -41,6 +41,7 @@ func newCheckers(w *world) []checker {
 		{promiseOneBlock, checkCertified},
 		{promiseOnce, checkOnce},
 		{promiseTime, w.checkTime},
+		{promiseTurns, w.checkQuick},
 		{promiseTurns, w.checkTurns},
 		// These take the model of stake through a provider block, so their order matters.
 		{promisePenalty, onProvider((&evidenceCheck{world: w, read: make([]uint64, len(w.ledgers))}).check)},

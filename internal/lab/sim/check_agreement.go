@@ -33,7 +33,7 @@ func votesIn(m *wire.Message) []chain.Vote {
 	switch {
 	case m.Vote != nil && !m.Vote.Carried:
 		return []chain.Vote{m.Vote.Vote}
-	case m.Proposal != nil:
+	case m.Proposal != nil && !m.Proposal.IsOutline():
 		return []chain.Vote{m.Proposal.Vote}
 	default:
 		return nil
@@ -70,6 +70,9 @@ func (p *process) watch(m *wire.Message) {
 			p.world.reach("block of several parts")
 		}
 		p.lastDealt = word
+	}
+	if m.Proposal != nil && m.Proposal.Vote.Height > p.head+1 && m.Proposal.IsOutline() {
+		p.world.reach(blockAhead)
 	}
 	for _, vote := range votesIn(m) {
 		p.world.see(p.ledger, vote)
@@ -153,7 +156,7 @@ func checkCertified(b *block) error {
 		return fmt.Errorf("its certificate holds only %d of %v", power, roster{b.signers})
 	}
 	if attendance := b.body.Attendance; attendance != nil {
-		if err := attendance.Verify(b.ledger.genesis.Domain, b.parent().signers); err != nil {
+		if err := attendance.Verify(b.ledger.genesis.Domain, b.parent().lastFull().signers); err != nil {
 			return fmt.Errorf("its attendance: %w", err)
 		}
 	}

@@ -81,23 +81,24 @@ func provenDowntime(providerHeight uint64) string {
 
 func (p *evidenceCheck) dutiesOf(c *chronicle, name string) func(height uint64) stakemodel.Duty {
 	settings := &p.plan.settings
-	return func(height uint64) stakemodel.Duty {
-		index, seated := c.signersOf(height).ByName(name)
+	return func(turn uint64) stakemodel.Duty {
+		signed, recorder := c.fullBlock(turn), c.fullBlock(turn+1)
+		index, seated := signed.signers.ByName(name)
 		return stakemodel.Duty{
-			Seated: seated, Attended: seated && c.blocks[height+1].body.Attendance.Has(index), Window: settings.DowntimeWindow,
-			Early:   c.blocks[height+1].rules < chain.StrictRules,
-			Excused: c.blocks[height].Header.Time < c.genesis.Time.Add(settings.LaunchGrace) || !seated && c.blocks[height+1].rules < chain.FairRules,
+			Seated: seated, Attended: seated && recorder.body.Attendance.Has(index), Window: settings.DowntimeWindow,
+			Early:   recorder.rules < chain.StrictRules,
+			Excused: signed.Header.Time < c.genesis.Time.Add(settings.LaunchGrace) || !seated && recorder.rules < chain.FairRules,
 		}
 	}
 }
 
 // onsetOf returns the entry that is due after the report of a window that opened at some block, or nil.
 func (p *evidenceCheck) onsetOf(c *chronicle, window *chain.Downtime, opening uint64) *chain.Onset {
-	began := stakemodel.Onset(opening, window.Height, p.dutiesOf(c, window.Validator))
-	if began == 0 || c.blocks[began].Header.ProviderHeight == window.ProviderHeight {
+	began := stakemodel.Onset(c.blocks[opening].turn, c.blocks[window.Height].turn, p.dutiesOf(c, window.Validator))
+	if began == 0 || c.fullBlock(began).Header.ProviderHeight == window.ProviderHeight {
 		return nil
 	}
-	return &chain.Onset{Window: *window, ProviderHeight: c.blocks[began].Header.ProviderHeight}
+	return &chain.Onset{Window: *window, ProviderHeight: c.fullBlock(began).Header.ProviderHeight}
 }
 
 // checkOnset demands that an entry of an outbox is followed by the onset that is due, and by no other.
@@ -156,9 +157,9 @@ func (p *evidenceCheck) judge(r report) error {
 // wasAbsent reports whether a validator attended under 5% of the last window of blocks that it had a seat for.
 func (c *chronicle) wasAbsent(name string, last, window uint64) bool {
 	var served, attended uint64
-	for height := last; height > 0 && served < window; height-- {
-		if index, seated := c.signersOf(height).ByName(name); seated {
-			if served++; c.blocks[height+1].body.Attendance.Has(index) {
+	for turn := c.blocks[last].turn; turn > 0 && served < window; turn-- {
+		if index, seated := c.fullBlock(turn).signers.ByName(name); seated {
+			if served++; c.fullBlock(turn + 1).body.Attendance.Has(index) {
 				attended++
 			}
 		}

@@ -36,7 +36,7 @@ func (r *releaseCheck) checkMaturity(b *block) error {
 	if first < 0 {
 		return fmt.Errorf("it acknowledges provider block %d, whose set has signed nothing", through)
 	}
-	age, blocks := b.Header.Time.Since(b.ledger.blocks[first].Header.Time), b.Header.Height-uint64(first)
+	age, blocks := b.Header.Time.Since(b.ledger.blocks[first].Header.Time), b.turn-b.ledger.blocks[first].turn
 	if age < settings.MaturityPeriod || blocks < uint64(settings.MaturityPeriod/settings.BlockInterval) {
 		return fmt.Errorf("it acknowledges provider block %d after only %v and %d blocks", through, age, blocks)
 	}

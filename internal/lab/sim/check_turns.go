@@ -33,7 +33,7 @@ type turnsCheck struct {
 	// led counts the cheats' blocks among those counted, and due what their share comes to.
 	counted, led int
 	due          float64
-	// voted has, by name, the counted heights whose block an honest validator sent its commit for.
+	// voted has, by name, the counted turns whose full block an honest validator sent its commit for.
 	voted   map[string][]uint64
 	waiting []waiting
 	// read is how much of a consumer's outbox has been judged.
@@ -58,6 +58,9 @@ func (p *process) admit(orders []*order, batch *engine.Batch) {
 }
 
 func (w *world) checkTurns(b *block) error {
+	if b.isQuick() {
+		return nil
+	}
 	t := &b.ledger.turns
 	if t.least == nil {
 		t.least, t.voted = map[string]uint64{}, map[string][]uint64{}
@@ -77,15 +80,15 @@ func (w *world) checkTurns(b *block) error {
 	}
 	t.most = max(t.most, cheats)
 	t.waiting = slices.DeleteFunc(t.waiting, func(o waiting) bool { return !o.isOpen() || o.entry.process != o.entry })
-	// The parent's commits have had a block's time to be sent.
-	parent := b.parent()
+	// The last full block's commits have had a turn's time to be sent.
+	parent := b.parent().lastFull()
 	if parent.Header.Height == 0 || w.now < w.calmAt || t.underBlows || len(w.mesh.cuts)+len(w.mesh.sieves)+len(w.mesh.detours) > 0 {
 		return t.checkReports(w, b)
 	}
 	voters, able := map[string]bool{}, t.most
 	for _, vote := range b.ledger.ballots.byStatement[parent.Certificate.Statement] {
 		name := parent.signers.Members()[vote.Signer].Name
-		voters[name], able, t.voted[name] = true, able+t.least[name], append(t.voted[name], parent.Header.Height)
+		voters[name], able, t.voted[name] = true, able+t.least[name], append(t.voted[name], parent.turn)
 	}
 	if t.counted++; w.validatorNamed(b.Header.Leader).cheat != nil {
 		t.led++
@@ -101,8 +104,10 @@ func (w *world) checkTurns(b *block) error {
 
 func (t *turnsCheck) checkWaits(w *world, b *block, voters map[string]bool) error {
 	bytes := 0
-	for _, tx := range b.body.Txs {
-		bytes += len(tx)
+	for _, each := range b.ledger.blocks[b.parent().lastFull().Header.Height+1:] {
+		for _, tx := range each.body.Txs {
+			bytes += len(tx)
+		}
 	}
 	for i := range t.waiting {
 		if o := &t.waiting[i]; w.hasRoom(bytes, o.Tx) && o.entry.validator != nil && voters[o.entry.validator.name] {
@@ -138,7 +143,7 @@ func (t *turnsCheck) checkReports(w *world, b *block) error {
 		}
 	}
 	for _, name := range reported {
-		first, _ := slices.BinarySearch(t.voted[name], b.Header.Height-min(window, b.Header.Height))
+		first, _ := slices.BinarySearch(t.voted[name], b.turn-min(window, b.turn))
 		if votes := uint64(len(t.voted[name]) - first); 2*votes > window {
 			return fmt.Errorf("%s is reported as down, though it is honest and voted for %d of the last %d blocks", name, votes, window)
 		}

@@ -50,6 +50,9 @@ type block struct {
 	signers, next *chain.Set
 	txs           []*chain.Tx
 	rules         uint32
+	// turn is one more than the number of full blocks below it, and gap the term that it leaves in force.
+	turn uint64
+	gap  chain.Duration
 	// finalAt is when the first node saved it.
 	finalAt time.Duration
 	// nextLeader returns who leads a round of the next height. It is nil for the genesis.
@@ -70,7 +73,7 @@ func newChronicle(genesis *chain.Genesis, tree *state.Tree) *chronicle {
 		genesis: genesis, firstState: save(version),
 		sent: map[chain.TxID]bool{}, savedAt: map[chain.TxID]uint64{}, ballots: newBallots(),
 	}
-	first := &block{ledger: c, next: must(chain.NewSet(genesis.Validators))}
+	first := &block{ledger: c, gap: genesis.BlockGap, next: must(chain.NewSet(genesis.Validators))}
 	first.Header.Time, first.Certificate.Block = genesis.Time, genesis.Hash()
 	first.count(app.NewUnmeteredView(version, app.Namespace, app.Moment{}))
 	c.blocks = append(c.blocks, first)
@@ -139,7 +142,7 @@ func (p *process) readHead() *block {
 	record := must(p.engine.Blocks().Record(head.Height))
 	b := &block{
 		CertifiedHeader: record.CertifiedHeader, ledger: c, body: must(chain.DecodeBody(record.Body)),
-		signers: c.newest().next, next: head.NextSigners, rules: head.Rules,
+		signers: c.newest().next, next: head.NextSigners, rules: head.Rules, turn: c.newest().lastFull().turn + 1, gap: head.BlockGap,
 	}
 	leaders := p.schedule()
 	b.nextLeader = func(round uint32) *validator {

@@ -39,6 +39,8 @@ type Exam struct {
 	// Impatient users give up on a transaction that two nodes have refused.
 	Impatient     bool          `json:"impatient"`
 	BlockInterval time.Duration `json:"block_interval_ns"`
+	// BlockGap, unless it is zero, has the consumers make quick blocks.
+	BlockGap chain.Duration `json:"block_gap,omitempty"`
 	// LinkTimeout is the longest that a link survives in silence. Until then its messages are held.
 	LinkTimeout time.Duration `json:"link_timeout_ns"`
 	Placement   string        `json:"placement"`
@@ -121,7 +123,7 @@ func (x *Exam) check() error {
 		return fmt.Errorf("--stakes takes a number for each of the %d validators", x.Validators)
 	}
 	settings := x.settings()
-	return cmp.Or(settings.Check(), x.checkCheats())
+	return cmp.Or(settings.Check(), chain.CheckBlockGap(x.BlockGap), x.checkCheats())
 }
 
 func (x *Exam) checkCheats() error {
@@ -178,6 +180,9 @@ func (x *Exam) plan() plan {
 			scale: x.Scale, validators: x.Validators, standsFor: fullSize, cores: x.Cores, hostCores: cmp.Or(x.HostCores, x.Cores),
 			oneMachine: x.Placement == OneMachine, uplinkMbit: x.UplinkMbit, message: x.MessageCost,
 		},
+	}
+	if x.BlockGap > 0 {
+		p.gaps = []chain.Duration{x.BlockGap}
 	}
 	if x.Validators < fewestForFull {
 		p.costs.standsFor = x.Validators

@@ -113,7 +113,7 @@ func (w *world) foundProvider() (*state.Tree, *chain.Genesis) {
 	firstState := w.funded(w.plan.ballast).Root()
 	for _, name := range consumerNames(w.plan.consumers) {
 		founding.Consumers = append(founding.Consumers, provider.NewLedger{
-			Name: name, Terms: chain.Terms{Application: payments.Application.Name, Version: 1, Fee: 1}, FirstState: firstState,
+			Name: name, Terms: chain.Terms{Application: payments.Application.Name, Version: 1, Fee: 1}, FirstState: firstState, BlockGap: w.plan.firstGap(),
 		})
 	}
 	genesis := must(provider.Found(draft, founding))

@@ -52,6 +52,8 @@ type plan struct {
 	churn int
 	// heavy adds enough padded payments for blocks of 100 to 300 KiB on one ledger.
 	heavy bool
+	// gaps are the block gaps that each consumer has, the first from its start. Votes choose among them in the storm.
+	gaps []chain.Duration
 }
 
 type validatorPlan struct {
@@ -105,6 +107,7 @@ func drawPlan(seed uint64) plan {
 	p.heavy = seats >= 5 && rng.IntN(3) == 0
 	p.stageFrom = pick(rng, 1, 1, 700, 0)
 	p.signersApart = rng.IntN(2) == 0
+	p.drawGaps(rng)
 	return p
 }
 
@@ -152,6 +155,9 @@ func (p *plan) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "seed %d: %d validators for %d seats, %d consumers, trust %v, maturity %v, latency %v, storm %v",
 		p.seed, len(p.validators), p.settings.MaxValidators, p.consumers, p.settings.TrustPeriod, p.settings.MaturityPeriod, p.latency, p.storm)
+	if len(p.gaps) > 0 {
+		fmt.Fprintf(&text, ", block gaps %v", p.gaps)
+	}
 	for i, v := range p.validators {
 		if v.adversary != "" {
 			fmt.Fprintf(&text, "; %s is the %s", validatorName(i), v.adversary)

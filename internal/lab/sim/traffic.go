@@ -47,6 +47,7 @@ func (w *world) startTraffic() {
 	w.startTransfers()
 	w.startClaims()
 	w.startInquiries()
+	w.startQuickTraffic()
 	w.inStorm(time.Second/time.Duration(w.plan.churn), w.changeStake)
 	if w.plan.settings.MaxValidators >= 5 || w.chance(0.3) {
 		w.inStorm(8*time.Second, func() {

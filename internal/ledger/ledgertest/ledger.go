@@ -138,7 +138,12 @@ func (l *Ledger) Try(delivery *chain.Delivery) error {
 
 // MakeBlock builds, certifies and commits a block at the network's time, or a millisecond after the
 // last if that is later. It fails with ledger.ErrHalted, ledger.ErrRetired or ErrNoQuorum.
-func (l *Ledger) MakeBlock() error {
+func (l *Ledger) MakeBlock() error { return l.makeBlock(false) }
+
+// MakeQuickBlock is MakeBlock for a quick block, which leaves the deliveries waiting.
+func (l *Ledger) MakeQuickBlock() error { return l.makeBlock(true) }
+
+func (l *Ledger) makeBlock(isQuick bool) error {
 	head := l.Head()
 	signers := head.NextSigners
 	present := signers.Power()
@@ -151,12 +156,15 @@ func (l *Ledger) MakeBlock() error {
 		return ErrNoQuorum
 	}
 	offer := ledger.Offer{
-		Time: max(l.network.Now, head.Time+1), Deliveries: l.deliveries, Rules: l.MoveTo,
-		Leader: signers.Members()[head.Height%uint64(signers.Len())].Name,
+		Time: max(l.network.Now, head.Time+1), Leader: signers.Members()[head.LastFull().Turn%uint64(signers.Len())].Name,
 	}
-	l.deliveries = nil
-	if head.Height > 0 {
-		offer.Attendance = &l.Last().Certificate
+	if isQuick {
+		offer.Leader = signers.Members()[head.Schedule(0).Leader(0)].Name
+	} else {
+		offer.Deliveries, offer.Rules, l.deliveries = l.deliveries, l.MoveTo, nil
+	}
+	if head.Height > 0 && !isQuick {
+		offer.Attendance = &l.Blocks[len(l.Blocks)-1-int(head.Height-head.LastFull().Height)].Certificate
 	}
 	for _, sent := range l.sent {
 		offer.Txs = append(offer.Txs, sent.Tx)

@@ -11,7 +11,7 @@ import (
 	"harbor/chain"
 )
 
-// An attendanceRecord is who signed one block. Finding that out reads the whole of the next, so it
+// An attendanceRecord is who signed one full block. Finding that out reads the whole of the next, so it
 // is cached.
 type attendanceRecord struct {
 	signers *chain.Set
@@ -25,24 +25,29 @@ func (s *service) GetAttendance(ctx context.Context, request *harborv1.GetAttend
 		return nil, err
 	}
 	head, _ := s.node.Head()
-	from := max(head.Height-min(head.Height, uint64(count)), s.node.Blocks().First(), 1)
-	response := new(harborv1.GetAttendanceResponse)
-	if from >= head.Height {
-		return response, nil
-	}
-	response.FromHeight, response.ToHeight = from, head.Height-1
-	marks := map[string][]byte{}
-	for height := from; height < head.Height; height++ {
-		record, err := s.attendanceAt(ctx, height)
+	var records []*attendanceRecord
+	for recorder, first := head.LastFull().Height, max(s.node.Blocks().First(), 1); recorder > first && len(records) < count; {
+		record, err := s.attendanceIn(ctx, recorder, first)
 		if err != nil {
 			return nil, err
 		}
+		if recorder = record.present.Height; recorder >= first {
+			records = append(records, record)
+		}
+	}
+	response := new(harborv1.GetAttendanceResponse)
+	if slices.Reverse(records); len(records) == 0 {
+		return response, nil
+	}
+	response.FromHeight, response.ToHeight = records[0].present.Height, records[len(records)-1].present.Height
+	marks := map[string][]byte{}
+	for i, record := range records {
 		for index, member := range record.signers.Members() {
 			if marks[member.Name] == nil {
-				marks[member.Name] = bytes.Repeat([]byte{' '}, int(head.Height-from))
+				marks[member.Name] = bytes.Repeat([]byte{' '}, len(records))
 			}
-			if marks[member.Name][height-from] = '-'; record.present.Has(index) {
-				marks[member.Name][height-from] = '+'
+			if marks[member.Name][i] = '-'; record.present.Has(index) {
+				marks[member.Name][i] = '+'
 			}
 		}
 	}
@@ -55,23 +60,22 @@ func (s *service) GetAttendance(ctx context.Context, request *harborv1.GetAttend
 	return response, nil
 }
 
-func (s *service) attendanceAt(ctx context.Context, height uint64) (*attendanceRecord, error) {
-	if record, cached := s.attendance.Get(height); cached {
+// attendanceIn returns the record that a full block holds. It has no signers if its own block is below first.
+func (s *service) attendanceIn(ctx context.Context, recorder, first uint64) (*attendanceRecord, error) {
+	if record, cached := s.attendance.Get(recorder); cached {
 		return record, nil
 	}
 	record := new(attendanceRecord)
 	return record, s.workers.read(ctx, func() error {
-		_, next, err := s.block(height + 1)
-		if err != nil {
+		_, body, err := s.block(recorder)
+		if err != nil || body.Attendance == nil || body.Attendance.Height < first {
 			return err
 		}
-		if record.signers, err = s.node.Blocks().Signers(height); err != nil {
-			return s.storeError(height, err)
+		record.present = chain.Certificate{Statement: body.Attendance.Statement, Signers: bytes.Clone(body.Attendance.Signers)}
+		if record.signers, err = s.node.Blocks().Signers(record.present.Height); err != nil {
+			return s.storeError(record.present.Height, err)
 		}
-		if next.Attendance != nil {
-			record.present.Signers = bytes.Clone(next.Attendance.Signers)
-		}
-		s.attendance.Add(height, record)
+		s.attendance.Add(recorder, record)
 		return nil
 	})
 }

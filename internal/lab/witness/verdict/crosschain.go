@@ -84,7 +84,7 @@ func (e *Evidence) acknowledgements(f *finding) {
 			f.saw("acknowledgements")
 			matured = b.MaturedThrough
 			first := l.at(1 + uint64(sort.Search(len(l.blocks), func(i int) bool { return l.blocks[i].ProviderHeight >= matured })))
-			f.require(first != nil && b.Time >= first.Time.Add(settings.MaturityPeriod) && b.Height >= first.Height+blocks,
+			f.require(first != nil && b.Time >= first.Time.Add(settings.MaturityPeriod) && b.fullBlocks >= first.fullBlocks+blocks,
 				"%v block %d acknowledges provider block %d too soon", l, b.Height, matured)
 		}
 	}

@@ -33,6 +33,8 @@ type block struct {
 	rules      uint32
 	deliveries []chain.Delivery
 	txs        []*chain.Tx
+	// fullBlocks counts those up to this one that are not quick.
+	fullBlocks uint64
 	// results has one for each transaction, and last the block's own.
 	results []chain.Result
 }
@@ -97,6 +99,12 @@ func (l *ledger) append(header chain.Header, body *chain.Body, wire *record.Bloc
 			return fmt.Errorf("a result of block %d: %w", header.Height, err)
 		}
 		b.results = append(b.results, result)
+	}
+	if b.fullBlocks = 1; len(l.blocks) > 0 {
+		b.fullBlocks = l.at(l.height()).fullBlocks
+	}
+	if body.Attendance != nil {
+		b.fullBlocks++
 	}
 	l.blocks = append(l.blocks, b)
 	return nil

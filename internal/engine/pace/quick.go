@@ -1,0 +1,45 @@
+package pace
+
+import (
+	"slices"
+	"time"
+)
+
+// quick is what a node knows of a ledger's quick blocks.
+type quick struct {
+	gap time.Duration
+	// spans holds how long the newest took here, over a few leaders' turns, and cycle is their median.
+	spans []time.Duration
+	cycle time.Duration
+}
+
+const keptSpans = 31
+
+// SetGap takes the least time between the ledger's blocks, or 0 if it makes no quick ones.
+func (p *Pace) SetGap(gap time.Duration) { p.gap = gap }
+
+// Gap returns that.
+func (p *Pace) Gap() time.Duration { return p.gap }
+
+// BlocksPerTurn is the most that a turn has, if it ends on time.
+func (p *Pace) BlocksPerTurn() uint64 {
+	if p.gap == 0 {
+		return 1
+	}
+	return uint64(p.interval / p.gap)
+}
+
+// ObserveQuick takes a quick block that was saved so long after this node could begin on it.
+func (p *Pace) ObserveQuick(span time.Duration) {
+	p.spans = append(p.spans[max(len(p.spans)+1-keptSpans, 0):], span)
+	p.cycle = slices.Sorted(slices.Values(p.spans))[len(p.spans)/2]
+}
+
+// Cycle is how often a quorum can decide a block. The way from the leader is no part of it, since it delays the outline and the
+// votes alike. It grows when machines, disks or links fill, and blocks that came any sooner would only queue.
+func (p *Pace) Cycle() time.Duration {
+	if len(p.spans) == 0 {
+		return max(p.gap, p.usual)
+	}
+	return max(p.gap, p.cycle)
+}
