@@ -2,8 +2,10 @@ package compatibility
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"harbor/internal/host/signed"
 	"harbor/internal/host/signingkeys"
 	"harbor/internal/host/supervisor"
+	"harbor/internal/node"
 	"harbor/internal/signer"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk"
@@ -247,4 +250,27 @@ func (n keptNode) rollBackAt(height uint64) {
 	require.NoError(n.t, err)
 	require.NoError(n.t, signer.Import(folder, &signer.Memory{Position: chain.Position{Height: height}}))
 	require.NoError(n.t, folder.Close())
+}
+
+func TestANodeOpensItsDiskThoughItsVotesCannotYetBeTakenOver(t *testing.T) {
+	eachKeptNode(t, func(t *testing.T, n keptNode) {
+		if !kept[n.genesis.Name].hasSnapshot {
+			return
+		}
+		keys, err := signingkeys.Read(n.home)
+		require.NoError(t, err)
+		last := n.lastBlock()
+		_, err = node.Start(node.Config{
+			Genesis: n.genesis, Application: kept[n.genesis.Name].application, Dir: n.data, KeepBlocks: 1, Log: slog.New(slog.DiscardHandler),
+			OpenSigner: func(func() bool) (node.Signer, error) {
+				return signer.Unopened{Keys: []chain.PublicKey{keys[0].Public()}, Cause: syscall.ENOSPC}, nil
+			},
+		})
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		require.FileExists(t, n.path(voted.FileName), "it prunes as it opens its disk")
+		imported := n.start()
+		require.False(t, imported.Lost)
+		require.GreaterOrEqual(t, imported.Position.Height, last.Height)
+		require.NotEmpty(t, imported.Statements)
+	})
 }

@@ -112,6 +112,8 @@ func (o olderRelease) importVotes(data disk.FS, isFirst bool) error {
 	return signer.Import(o.record, past)
 }
 
+func (l Ledger) hasOlderVotes() bool { return exists(filepath.Join(l.Data, voted.OldFileName)) }
+
 func (l Ledger) takeOver() error {
 	return change(l.Home, l.Genesis.Ledger, func(record disk.FS) error { return olderRelease{l, record}.handOver() })
 }

@@ -18,7 +18,7 @@ import (
 
 // isOlderCopy is for a folder whose node may be running.
 func (l Ledger) isOlderCopy() bool {
-	if !exists(filepath.Join(l.Data, voted.OldFileName)) {
+	if !l.hasOlderVotes() {
 		return false
 	}
 	isCopy := changedSinceRun(l.Home, l.Data)

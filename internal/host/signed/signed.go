@@ -28,13 +28,29 @@ type Ledger struct {
 
 // A Signer has its ledger's record to itself until it is closed.
 type Signer struct {
-	*signer.Signer
+	session
 	ledger Ledger
+	// folder is nil if the record could not be opened.
 	folder *disk.Dir
+}
+
+type session interface {
+	signer.Session
+	Status() signer.Status
+	Close() error
 }
 
 // Open gives config its Disk, Genesis and MadeHere, and opens the signer. The ledger's node must not be running.
 func (l Ledger) Open(config signer.Config) (*Signer, error) {
+	opened, err := l.open(config)
+	// Only the node can make the room for taking over an older release's votes.
+	if disk.IsFull(err) && l.hasOlderVotes() {
+		return &Signer{session: signer.Unopened{Keys: config.PublicKeys(), Cause: err}, ledger: l}, nil
+	}
+	return opened, err
+}
+
+func (l Ledger) open(config signer.Config) (*Signer, error) {
 	folder, err := openFolder(l.Home, l.Genesis.Ledger)
 	if err != nil {
 		return nil, err
@@ -45,7 +61,7 @@ func (l Ledger) Open(config signer.Config) (*Signer, error) {
 		err = olderRelease{l, folder}.handOver()
 	}
 	if err == nil {
-		opened.Signer, err = signer.Open(config)
+		opened.session, err = signer.Open(config)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("the signer cannot use %s: %w", Folder(l.Home, l.Genesis.Ledger), err), folder.Close())
@@ -55,9 +71,12 @@ func (l Ledger) Open(config signer.Config) (*Signer, error) {
 
 // Close lets another process open the record.
 func (s *Signer) Close() error {
+	if s.folder == nil {
+		return nil
+	}
 	s.ledger.NoteRules()
 	s.ledger.handBack(s.Status())
-	return errors.Join(s.Signer.Close(), s.folder.Close())
+	return errors.Join(s.session.Close(), s.folder.Close())
 }
 
 // Inspect reads a ledger's record, which a signer may have open. One that cannot be read is as good as lost.
