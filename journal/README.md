@@ -27,6 +27,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [signer](signer.md) | A validator's position, votes and lock are kept apart from its node's data |
 | [signer-in-the-supervisor](signer-in-the-supervisor.md) | The supervisor runs each signer, and a missing record counts as a lost one |
 | [signer-knows-a-copy](signer-knows-a-copy.md) | A record tells a restore from a restart by its file's identity and times |
+| [forgotten-votes](forgotten-votes.md) | An old home that looks sound is noticed by its later votes in the blocks, and without such a block it cannot be |
 | [lost-disks](lost-disks.md) | A validator that has lost its votes does not vouch for itself. The signer has since replaced this entry's marker files |
 | [restored-locks](restored-locks.md) | A restored validator gets its lock back from its peers before it prepares |
 | [abandoning-a-block](abandoning-a-block.md) | Only operators may give up a locked block that every node has lost |

@@ -59,13 +59,22 @@ Take validators A, B, C and D. D stops at height 10, and then B and C stop. Two 
 2. Copies of B and C are told `validator moved`, and save blocks up to 20 with A. Those three stop. The originals of B and C start, and so does D.
 
 Reading a disk need not change it. So B, C and D have the same disks in both stories, and get the same messages, and any program does the same in both.
-In the first only one validator of four has failed, so they must go on, and make a block 11. In the second that is a fork.
+In the first only one validator of four has failed, so they must go on, and make a block 11. In the second that is a fork, as a run on real processes confirmed.
 A rule that waits there would stop a ledger whenever two validators restart while one is down.
 
 So R9 needs a witness: a validator that is up must hold a block whose certificate has the forgotten vote. A certificate may leave out a third of the power, so one block need not be enough.
 Only a signer that is in one place, and is not copied, has no such limit.
 
 The same holds for a home of 0.3 that was given a key and started on 0.3, since it then looks like one that has rotated. Release 0.3 would have forked at that start anyway.
+
+## Found on the way
+
+Of about 500 fresh seeds, two failed, and neither for R9.
+
+- Seed 742814375181065 panicked, also without this change. A node skipped a round, fetched an old block that shrank the set, and then checked the paths to seats that were gone.
+  Clearing those seats at each certificate did not help, since an old block does not count as progress. They are now used only with the set that they are of.
+- In seed 7583846661820691 most clocks ran 8 s ahead and stamped a block. A node with a true clock said that the block was ahead, and the check excused only a clock that was set back.
+  It now also excuses a stamp that a fault's clock had reached, if that is still an allowance ahead of the node's.
 
 ## What went and came
 

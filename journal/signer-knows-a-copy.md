@@ -68,6 +68,21 @@ and at each mount of a file system that numbers its inodes anew. A rolled-back d
 A network that is copied whole has no intact third, so R5 stops it. I considered letting copies vouch for each other when all agree on one height. But backups that were all taken at one moment agree too,
 and going on from them would replace saved blocks. So that takes the operators' word, from a third of the power.
 
+## A change of owner after a crash
+
+A lone validator that is killed, given `chown -R` and started waits for `validator moved`. This was looked at again, and left.
+
+With today's files no check can do better. Copy a running home at vote 10, kill it at vote 20, and put the copy back with `rsync -aX --inplace`. Or kill it at vote 10, and run `chown -R`.
+Either way the record has its own identity, the bytes, label and time of modification of vote 10, and a later time of change.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the owner in the record, and excuse a change of it | A restore is often followed by `chown`, and would then pass |
+| Each vote also makes a new file that names itself, with no flush | A trial in Python on ext4 took 111 to 117 µs of processor time for a write, against 29 to 32 with the label. That adds about a sixth to the signer's cost. It would cover a kill, but not a power cut, which may bring back an older such file |
+| The same, flushed | One more flush before each vote |
+
+So the price falls on every vote, and the gain is one command in a case that loses nothing.
+
 ## Tests
 
 `TestCopiesOnARealDisk` uses `cp`, `chmod` and `mv` on the real file system. `TestAPowerCutAtAnyMomentLosesNoVoteAndLooksLikeNoRestore` cuts the power 900 times on a disk that keeps times and loses bytes.
