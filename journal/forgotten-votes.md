@@ -69,7 +69,7 @@ The same holds for a home of 0.3 that was given a key and started on 0.3, since 
 
 ## Found on the way
 
-Of about 500 fresh seeds, two failed, and neither for R9.
+Of about 500 fresh seeds, two failed, and neither for R9. After these two changes, 700 more passed.
 
 - Seed 742814375181065 panicked, also without this change. A node skipped a round, fetched an old block that shrank the set, and then checked the paths to seats that were gone.
   Clearing those seats at each certificate did not help, since an old block does not count as progress. They are now used only with the set that they are of.
