@@ -12,6 +12,7 @@ import (
 	"harbor/internal/crosschain/provider/votes"
 	"harbor/internal/engine/upkeep"
 	"harbor/internal/host/child"
+	"harbor/internal/host/modules"
 	"harbor/internal/node"
 	"harbor/internal/node/server"
 	"harbor/internal/signer/shift"
@@ -179,5 +180,5 @@ func summaryOf(settings chain.Settings, signers *chain.Set, view *app.View, vali
 	for id, record := range ledgers.From(view, 0) {
 		text = fmt.Appendln(text, id, record.State, record.Terms.Version, len(record.Bid.Approvals), record.AwaitsEnd(view))
 	}
-	return string(text)
+	return string(append(text, modules.Summary(view, signers)...))
 }

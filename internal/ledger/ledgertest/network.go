@@ -78,6 +78,8 @@ type Network struct {
 	Provider *Ledger
 	// Consumers are all that have launched, retired ones too, in that order.
 	Consumers []*Ledger
+	// LoadModule, if set, serves the consumers that come to run a module.
+	LoadModule func(chain.Hash) (*app.Application, error)
 
 	t           require.TestingT
 	accounts    []string
@@ -177,6 +179,7 @@ func (n *Network) NewSuccessor(name string, predecessor *Ledger) provider.NewLed
 func (n *Network) startConsumer(name string) {
 	genesis := Ask(n.Provider, provider.GenesisQuery, provider.LedgerRequest{Name: name})
 	rules := ledger.Rules{Role: consumer.NewRole(), Application: n.application}
+	rules.LoadModule = func(hash chain.Hash) (*app.Application, error) { return n.LoadModule(hash) }
 	first := n.funded(name)
 	if file, inherits := n.inherited[genesis.FirstState]; inherits {
 		first = n.load(file)

@@ -13,7 +13,6 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/sandbox"
-	"harbor/internal/sandbox/wasm"
 )
 
 // Limits bound the compiling of a module, which its size does not. They differ from the sandbox's other limits in that
@@ -36,7 +35,7 @@ type Label struct {
 // Compile compiles a module and runs its main function, in a child process, unless that has been done. Zero limits are
 // none. If the module is at fault, sandbox.IsRefusal is true of the error. The program must have called ServeCompiler.
 func (s Shelf) Compile(ctx context.Context, hash chain.Hash, limits Limits) (Label, error) {
-	if label, err := s.readLabel(hash); err == nil {
+	if label, err := s.unseal(hash); err == nil {
 		return label, nil
 	}
 	text, err := runCompiler(ctx, order{s, hash, limits})
@@ -91,20 +90,9 @@ func (s Shelf) Load(ctx context.Context, hash chain.Hash, options sandbox.Option
 	if err != nil {
 		return nil, err
 	}
-	options.Cache = s.compiledPath(hash)
-	load := func() (*sandbox.Module, error) {
-		if _, err := s.Compile(ctx, hash, Limits{}); err != nil {
-			return nil, err
-		}
-		return sandbox.Load(code, options)
-	}
-	module, err := load()
-	if _, isRefusal := errors.AsType[wasm.Refusal](err); err == nil || isRefusal || ctx.Err() != nil {
-		return module, err
-	}
-	// The machine code may be damaged.
-	if err := os.RemoveAll(options.Cache); err != nil {
+	if _, err := s.Compile(ctx, hash, Limits{}); err != nil {
 		return nil, err
 	}
-	return load()
+	options.Cache = s.compiledPath(hash)
+	return sandbox.Load(code, options)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"runtime/metrics"
 	"sync"
 	"time"
@@ -97,11 +96,11 @@ func (s Shelf) compileHere(hash chain.Hash) (Label, error) {
 	}
 	defer func() { _ = turn.Close() }()
 	_ = unix.Flock(int(turn.Fd()), unix.LOCK_EX) // Without the lock, both do the work.
-	if label, err := s.readLabel(hash); err == nil {
+	if label, err := s.unseal(hash); err == nil {
 		return label, nil
 	}
 	code, err := s.Read(hash)
-	if err != nil {
+	if err := errors.Join(err, os.RemoveAll(s.compiledPath(hash))); err != nil {
 		return Label{}, err
 	}
 	module, err := sandbox.Load(code, sandbox.Options{Options: vm.Options{Cache: s.compiledPath(hash)}})
@@ -109,20 +108,5 @@ func (s Shelf) compileHere(hash chain.Hash) (Label, error) {
 		return Label{}, errors.Join(err, os.RemoveAll(s.compiledPath(hash)))
 	}
 	label := Label{module.Application.Name, module.Application.Version}
-	text, err := json.Marshal(label)
-	return label, errors.Join(err, os.WriteFile(s.labelPath(hash), text, 0o600))
-}
-
-// labelPath names the file that is written last, and so shows that the module has passed.
-func (s Shelf) labelPath(hash chain.Hash) string {
-	return filepath.Join(s.compiledPath(hash), "label.json")
-}
-
-func (s Shelf) readLabel(hash chain.Hash) (label Label, _ error) {
-	text, err := os.ReadFile(s.labelPath(hash))
-	if err != nil {
-		return label, err
-	}
-	err = json.Unmarshal(text, &label)
-	return label, err
+	return label, s.seal(hash, label)
 }
