@@ -9,6 +9,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/consumer"
+	"harbor/internal/ledger"
 	"harbor/internal/storage/state"
 )
 
@@ -54,7 +55,17 @@ func runOverProof[Value any](
 				ErrOutdated, terms.Version, terms.Application, own)
 			return o, nil
 		}
-		isCurrent = isKnown || terms.Version == 1
+		module := ledger.ModuleOf(partial, rules)
+		if partial.Err() != nil {
+			return o, errors.New("its proof lacks the hash of the ledger's module")
+		}
+		inModule, isInModule := query.(interface{ Module() chain.Hash })
+		if isInModule && inModule.Module() != module {
+			o.failure = fmt.Errorf("%w: the ledger has just moved to version %d of %s; ask again", ErrOutdated, terms.Version, terms.Application)
+			return o, nil
+		}
+		// Anyone may give a module the name and the version of a native application.
+		isCurrent = isInModule || module == chain.Hash{} && (isKnown || terms.Version == 1)
 	}
 	o.Value, o.failure = run(app.NewView(partial, app.Namespace, app.Moment{Domain: header.Domain, Height: o.Height - app.QuickBlocksOf(partial), Time: o.Time, Rules: rules}))
 	if err := partial.Err(); err != nil {
