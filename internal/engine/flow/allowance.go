@@ -4,20 +4,23 @@ import "time"
 
 // An Allowance is how many bytes of transactions an entry node may hold and send until the next block.
 type Allowance struct {
-	// Held bounds what it takes from its clients.
-	Held int
-	// Unasked is what it may send a leader without credit. Those of all validators add up to less than a block.
-	Unasked int
-	// Denied is as much of that as it sends after asking in vain. It is 0 while blocks are full.
-	Denied int
-	// Spare is the room that blocks leave unused.
-	Spare int
+	// Held bounds what it takes from its clients, and Backlog what it takes of those that have waited long.
+	Held, Backlog int
+	// Share is what it may send each leader without credit. Those of all validators add up to three quarters of a block.
+	Share int
+	// Spare is the room that blocks leave unused, and IsFull means that this is next to none.
+	Spare  int
+	IsFull bool
+	// Sure is what a block would take from it even if every other entry node had a queue too.
+	Sure int
 }
 
 // An Outcome is what a final block shows an entry node of the room that there is.
 type Outcome struct {
 	// Bytes is the size of the block's transactions, of which Saved came from this node.
 	Bytes, Saved int
+	// Left is the size of this node's fresh transactions that were in time for the block, and still wait.
+	Left int
 	// Spare is the room for which its leader says that it had nothing fresh.
 	Spare int
 }
@@ -25,9 +28,9 @@ type Outcome struct {
 // A share is what an entry node remembers of recent blocks. Each figure fades by a quarter with each block, so a leader
 // that leaves the node out, or reports no room, cannot shut its door.
 type share struct {
-	// window is the largest that a leader has reported, and mostSaved the most that a block has held of this node's.
-	window, mostSaved int
-	// saved and bytes are running sums of the Outcomes.
+	// window is the largest that a leader has reported.
+	window int
+	// saved and bytes are running sums of the Outcomes, and so come to four blocks' worth.
 	saved, bytes float64
 }
 
@@ -40,22 +43,32 @@ func (w *Window) LaterBytes(now time.Duration) int {
 // allow takes a final block, and returns the new allowance.
 //
 // The node holds what it can expect to have saved in the time that a transaction needs when nothing waits. More would
-// only be a queue. It expects what blocks have lately taken from it, or an equal share, and the room that was spare.
+// only be a queue. It expects the part of a block that it has lately had, or an equal one. It also expects the room that
+// was spare, unless its own transactions were left waiting beside that room.
 func (w *Window) allow(last Outcome) Allowance {
 	s, members, own := &w.share, w.Peers.Members().Len(), w.OwnBytes()
-	s.window = max(last.Bytes+min(last.Spare, 2*own), min(s.window*3/4, own), leastBlockBytes)
-	s.mostSaved = max(last.Saved, s.mostSaved*3/4)
+	reported := min(last.Spare, 2*own)
+	s.window = max(last.Bytes+reported, min(s.window*3/4, own), leastBlockBytes)
 	s.saved, s.bytes = s.saved*3/4+float64(last.Saved), s.bytes*3/4+float64(last.Bytes)
 
+	window := min(s.window, max(own, last.Bytes))
+	// The only sender on an idle ledger has not shown that it would keep the whole of a full block.
+	usual := int(min(float64(window)*s.saved/max(s.bytes, 1), max(2*s.saved, 8*float64(last.Saved))))
+	expected, share := max(usual, window/members), usual/2+window/4/members
+	sure := expected
+	if last.Left > share {
+		sure = max(int(s.saved/4), share)
+	}
+	spare := max(reported, s.window/4-last.Bytes, 0) * max(expected-last.Left, 0) / expected
 	// Blocks differ, so a queue of nearly one more must not cost anyone a refusal.
 	blocksUnderWay := min(1.75+2*w.Pace.Usual().Seconds()/w.Pace.Period().Seconds(), 4)
-	expected, spare := max(s.mostSaved, last.Bytes/members, 1), max(min(last.Spare, 2*own), s.window/4-last.Bytes, 0)
-	// A leader that understates its window costs the next block's forwards only the round trip of a demand.
-	window := min(last.Bytes+last.Spare, max(own, last.Bytes))
-	unused := window - last.Bytes
-	unasked := min(int(float64(window/2)*s.saved/max(s.bytes, 1)), 4*s.mostSaved) + window/4/members
-	return Allowance{
-		Held: int(float64(expected+spare) * blocksUnderWay), Spare: unused,
-		Unasked: unasked, Denied: unasked * min(2*unused, window) / max(window, 1),
+	a := Allowance{
+		Held: int(float64(min(expected+spare, s.window)) * blocksUnderWay), Share: share, Sure: sure,
+		Spare: window - last.Bytes, IsFull: last.Bytes > window/2 && reported < window/8,
 	}
+	// Where one node has a backlog many do, so it counts on no spare room. Full blocks take little of it.
+	if a.Backlog = int(float64(expected) * blocksUnderWay); a.IsFull {
+		a.Backlog /= 4
+	}
+	return a
 }

@@ -236,9 +236,23 @@ func TestAnEntryNodeHoldsLittleMoreThanFullBlocksTakeFromIt(t *testing.T) {
 		r.Pace.Observe(200 * time.Millisecond)
 	}
 	require.Equal(t, 215_000, r.OnFinal(Outcome{Bytes: mega}).Held, "a node that had nothing gets an equal share")
-	require.Equal(t, 645_000, r.OnFinal(Outcome{Bytes: mega, Saved: 300_000}).Held)
+	require.Less(t, r.OnFinal(Outcome{Bytes: mega, Saved: 300_000}).Held, 300_000, "one lucky block has opened the door")
+	for range 30 {
+		r.OnFinal(Outcome{Bytes: mega, Saved: 300_000})
+	}
+	require.InEpsilon(t, 645_000, r.OnFinal(Outcome{Bytes: mega, Saved: 300_000}).Held, 0.001)
 	require.Greater(t, r.OnFinal(Outcome{Bytes: mega}).Held, 300_000, "one leader that leaves it out has shut the door")
 	require.Greater(t, r.OnFinal(Outcome{}).Held, 645_000, "a leader that takes nothing has shut the door")
+}
+
+func TestSpareRoomOpensNoDoorBehindWhichTransactionsWereLeft(t *testing.T) {
+	held := func(left int) int {
+		r := newRig(t)
+		r.work(5, mega, 4*mega)
+		return r.OnFinal(Outcome{Bytes: mega, Spare: mega, Left: left}).Held
+	}
+	require.InEpsilon(t, held(0), held(200), 0.01)
+	require.InEpsilon(t, held(0)/6, held(mega), 0.01)
 }
 
 func TestAllThatIsSentUnaskedFitsInOneBlock(t *testing.T) {
@@ -249,8 +263,8 @@ func TestAllThatIsSentUnaskedFitsInOneBlock(t *testing.T) {
 		}
 		spare := rapid.IntRange(0, 10*mega).Draw(t, "spare")
 		for _, each := range saved {
-			unasked += newRig(t).OnFinal(Outcome{Bytes: bytes, Saved: each, Spare: spare}).Unasked
+			unasked += newRig(t).OnFinal(Outcome{Bytes: bytes, Saved: each, Spare: spare}).Share
 		}
-		require.LessOrEqual(t, unasked, bytes+spare)
+		require.LessOrEqual(t, unasked, max(bytes+spare, leastBlockBytes))
 	})
 }

@@ -26,13 +26,13 @@ func (w *Window) Time(burst []outbox.Letter) []outbox.Letter {
 	return burst
 }
 
-// needsBareTrial holds for a large validator, which is seldom a helper and would otherwise offer what its link cannot
-// take. The seats take turns, so that their padding does not meet.
+// needsBareTrial holds until a validator has timed its link, since it would offer and accept what that cannot carry. A large
+// one is seldom a helper, so it also settles a doubt in this way. The seats take turns, so that their padding does not meet.
 func (w *Window) needsBareTrial(now time.Duration) bool {
 	const turns = 4
 	u, self := &w.uplink, w.Peers.Self()
-	return (u.proven == 0 || u.isInDoubt) && self >= 0 && w.lastBytes >= leastBlockBytes && w.Peers.IsLarge(self) &&
-		int(now/w.Pace.Period())%turns == self%turns
+	return self >= 0 && int(now/w.Pace.Period())%turns == self%turns &&
+		(u.proven == 0 || u.isInDoubt && w.lastBytes >= leastBlockBytes && w.Peers.IsLarge(self))
 }
 
 // trialGap is how long after one trial the next is worth its messages.

@@ -129,8 +129,7 @@ func (w *Window) BlockBytes(failed int, now time.Duration) int {
 	return max(w.bytesAt(w.agreed)>>min(failed, 2), leastBlockBytes)
 }
 
-// BacklogBytes is how far a backlog may fill a block with that window. Half of the least block would hold
-// only one large transaction.
+// BacklogBytes is how far a backlog may fill a block with that window.
 func BacklogBytes(window int) int { return max(window/2, min(window, leastBlockBytes)) }
 
 // CheckedBytes is how much of another's block this node checks before a quorum has vouched for it: twice what

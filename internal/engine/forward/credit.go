@@ -1,13 +1,13 @@
 package forward
 
 import (
-	"iter"
 	"slices"
 	"time"
 
 	"harbor/chain"
 	"harbor/internal/consensus/schedule"
 	"harbor/internal/engine/flow"
+	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/wire"
@@ -16,8 +16,10 @@ import (
 // A Bank is how a coming leader lets in about one block of forwards, however many entry nodes have more.
 //
 // Whoever has lately been granted least is served first, so entry nodes share blocks evenly. Credit that is not used soon
-// stops holding room, and its owner gets no more until it has used half. It also counts many times over at this
-// leader's next turns. So those who ask and send nothing soon stand last.
+// stops holding room, and its owner gets no more until it has used half.
+//
+// Anyone can ask, and a minority may have most of the seats. So once credit is seen to be hoarded, the room that is still empty
+// also goes to those who have brought valid transactions. Hoarders thus keep next to nothing from a block.
 type Bank struct {
 	Pace *pace.Pace
 
@@ -37,7 +39,8 @@ type account struct {
 	isBacklog bool
 	// wanted has not been granted yet, and unsent has been but has not come.
 	wanted, granted, unsent int
-	lapsesAt                time.Duration
+	// firstAt is the time of its first grant. What is unsent holds room until lapsesAt.
+	firstAt, lapsesAt time.Duration
 	// usage is the owner's at earlier turns.
 	usage int
 }
@@ -54,6 +57,8 @@ type Vacancy struct {
 	Window, Held int
 	// Due is the uptime at which it should be proposed.
 	Due time.Duration
+	// PartOf returns the fraction of Held that a member has brought.
+	PartOf func(chain.PublicKey) float64
 }
 
 // OnDemand takes a member's request for credit, while some height is being decided.
@@ -97,30 +102,16 @@ func (b *Bank) OnFinal(height uint64) {
 // OnUnlinked closes a peer's accounts.
 func (b *Bank) OnUnlinked(p *peerset.Peer) { b.close(func(a *account) bool { return a.peer == p }) }
 
-// unsentWeight is how many times over credit counts if it was not used.
-const unsentWeight = 16
-
 func (b *Bank) close(isOver func(*account) bool) {
 	if b.usage == nil {
 		b.usage = map[chain.PublicKey]int{}
 	}
 	for _, a := range b.accounts {
 		if isOver(a) && a.granted > 0 {
-			b.usage[a.owner] += a.granted + unsentWeight*a.unsent
+			b.usage[a.owner] += a.granted
 		}
 	}
 	b.accounts, b.nextAt = slices.DeleteFunc(b.accounts, isOver), 0
-}
-
-// Wanted yields the fresh bytes that members have asked to send for a height, and may not.
-func (b *Bank) Wanted(height uint64) iter.Seq2[chain.PublicKey, int] {
-	return func(yield func(chain.PublicKey, int) bool) {
-		for _, a := range b.accounts {
-			if a.height == height && !a.isBacklog && !yield(a.owner, a.wanted) {
-				return
-			}
-		}
-	}
 }
 
 func (a *account) isInLine(now time.Duration) bool {
@@ -148,16 +139,17 @@ func (b *Bank) Advance(from uint64, vacancy func(height uint64) Vacancy, alarm *
 // grant lets a block's room out evenly, from a period before it is due until a third of one before. All at once,
 // the forwards would queue in front of the parent's votes. Short periods count as two long round trips.
 //
-// A backlog may fill a block to half, and always gets an eighth. So it drains with slack to spare for fresh transactions.
+// A backlog may fill a block to half, and always gets an eighth.
 func (b *Bank) grant(grants []Grant, height uint64, v Vacancy, now time.Duration) []Grant {
 	period := max(b.Pace.Period(), 2*pace.LongestTrip)
 	open := int(float64(v.Window) * min(1.5*(now-v.Due+period).Seconds()/period.Seconds(), 1))
+	accounts := slices.DeleteFunc(slices.Clone(b.accounts), func(a *account) bool { return a.height != height })
+	if hoarded(accounts, v, now) > v.Window/8 {
+		grants = reward(grants, accounts, v, open-v.Held, now)
+	}
 	var fresh, backlog []*account
 	taken, byBacklog := v.Held, 0
-	for _, a := range b.accounts {
-		if a.height != height {
-			continue
-		}
+	for _, a := range accounts {
 		if now < a.lapsesAt {
 			taken += a.unsent
 		}
@@ -172,7 +164,29 @@ func (b *Bank) grant(grants []Grant, height uint64, v Vacancy, now time.Duration
 	}
 	grants, given := share(grants, fresh, open-taken, v.Window/4, now)
 	level := max(open/2, flow.BacklogBytes(v.Window)-(v.Window-open))
-	grants, _ = share(grants, backlog, max(level-taken-given, open/8-byBacklog), v.Window/16, now)
+	grants, _ = share(grants, backlog, max(level-taken-given, open/mempool.BacklogShare-byBacklog), v.Window/16, now)
+	return grants
+}
+
+// hoarded returns the credit that has had its time, and has brought no valid transactions.
+func hoarded(accounts []*account, v Vacancy, now time.Duration) (bytes int) {
+	for _, a := range accounts {
+		if now >= a.firstAt+pace.LongestTrip {
+			bytes += max(a.granted-int(v.PartOf(a.owner)*float64(v.Held)), 0)
+		}
+	}
+	return bytes
+}
+
+// reward grants some room in proportion to what each member has brought, whoever else has credit for it.
+func reward(grants []Grant, accounts []*account, v Vacancy, room int, now time.Duration) []Grant {
+	for _, a := range accounts {
+		part := v.PartOf(a.owner)
+		// Less than an eighth more is not worth the messages.
+		if bytes := int(part*float64(room)) - a.unsent; a.wanted > 0 && bytes > int(part*float64(v.Held))/8 {
+			grants = append(grants, a.grant(min(bytes, a.wanted), now))
+		}
+	}
 	return grants
 }
 
@@ -183,12 +197,19 @@ func share(grants []Grant, line []*account, room, least int, now time.Duration) 
 		if given >= room {
 			break
 		}
-		if a.unsent <= a.granted/2 {
-			a.lapsesAt = now + pace.LongestTrip
-		}
 		bytes := min(a.wanted, max((room-given)/(len(line)-i), least, chain.MaxTxBytes))
-		given, a.wanted, a.granted, a.unsent = given+bytes, a.wanted-bytes, a.granted+bytes, a.unsent+bytes
-		grants = append(grants, Grant{a.peer, wire.Credit{Height: a.height, Bytes: uint32(bytes), Backlog: a.isBacklog}})
+		grants, given = append(grants, a.grant(bytes, now)), given+bytes
 	}
 	return grants, given
+}
+
+func (a *account) grant(bytes int, now time.Duration) Grant {
+	if a.granted == 0 {
+		a.firstAt = now
+	}
+	if a.unsent <= a.granted/2 {
+		a.lapsesAt = now + pace.LongestTrip
+	}
+	a.wanted, a.granted, a.unsent = a.wanted-bytes, a.granted+bytes, a.unsent+bytes
+	return Grant{a.peer, wire.Credit{Height: a.height, Bytes: uint32(bytes), Backlog: a.isBacklog}}
 }

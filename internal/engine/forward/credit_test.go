@@ -22,17 +22,16 @@ type asker struct {
 }
 
 // lead plays the period before a block is due, and returns the bytes that have come by then.
-func lead(askers ...*asker) int { return leadWith(&Bank{Pace: pace.New()}, askers) }
-
-func leadWith(b *Bank, askers []*asker) (held int) {
-	defer b.OnFinal(1)
+func lead(askers ...*asker) (held int) {
+	b := &Bank{Pace: pace.New()}
 	b.Pace.SetInterval(time.Second)
 	byPeer := map[*peerset.Peer]*asker{}
 	for i, a := range askers {
-		byPeer[&a.Peer] = a
+		byPeer[&a.Peer], held = a, held+a.sent
 		b.OnDemand(&a.Peer, chain.PublicKey{byte(i)}, wire.Credit{Height: 1, Bytes: 1 << 31, Backlog: a.isBacklog}, 1)
 	}
-	vacancy := func(uint64) Vacancy { return Vacancy{Window: window, Held: held, Due: time.Second} }
+	partOf := func(owner chain.PublicKey) float64 { return float64(askers[owner[0]].sent) / float64(max(held, 1)) }
+	vacancy := func(uint64) Vacancy { return Vacancy{Window: window, Held: held, Due: time.Second, PartOf: partOf} }
 	for alarm := pace.NewAlarm(0); alarm.Now < time.Second; alarm = pace.NewAlarm(alarm.At) {
 		for _, grant := range b.Advance(1, vacancy, &alarm) {
 			if a, bytes := byPeer[grant.To], int(grant.Bytes); !a.sendsNothing {
@@ -65,15 +64,13 @@ func TestEntryNodesShareABlockEvenly(t *testing.T) {
 	}
 }
 
-func TestThoseWhoAskAndSendNothingSoonStandLast(t *testing.T) {
-	for _, faulty := range []int{1, 4, 45} {
-		b, all := &Bank{Pace: pace.New()}, append(askers(faulty, asker{sendsNothing: true}), askers(2*faulty+1, asker{})...)
-		const turns = 100
-		held := 0
-		for range turns {
-			held += leadWith(b, all)
+// The leader has never met the faulty ones, and they ask first. The others have sent only a small share unasked.
+func TestThoseWhoAskAndSendNothingKeepNothingFromABlock(t *testing.T) {
+	for _, faulty := range []int{1, 8, 45, 120} {
+		for _, honest := range []int{1, 30, 105} {
+			all := append(askers(faulty, asker{sendsNothing: true}), askers(honest, asker{sent: window / 600})...)
+			require.Greater(t, lead(all...), window*9/10, "%d faulty beside %d", faulty, honest)
 		}
-		require.Greater(t, held, turns*window*4/5)
 	}
 }
 

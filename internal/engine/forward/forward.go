@@ -106,7 +106,7 @@ const (
 
 // New returns a forwarder that has sent nothing.
 func New(config Config) *Forwarder {
-	return &Forwarder{Config: config, allowance: flow.Allowance{Held: chain.MaxBlockTxBytes, Unasked: chain.MaxTxBytes}, delivered: map[delivered]bool{}}
+	return &Forwarder{Config: config, allowance: flow.Allowance{Held: chain.MaxBlockTxBytes, Share: chain.MaxTxBytes}, delivered: map[delivered]bool{}}
 }
 
 // OnFinal takes a final block, and how much may go to one leader from now on.
@@ -196,11 +196,10 @@ func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []outbox.L
 	b := f.batchFor(aim.Height, f.keysOf(aim.Leaders), carrier)
 	if !b.isAimed {
 		b.isAimed = true
-		b.fresh.unasked, b.backlog.unasked = f.unasked(aim.Leaders, left)
-	} else if b.fresh.credit == 0 && left < f.Pace.Period()/3 {
-		// If blocks have room and yet no credit comes, others have taken it and send nothing.
-		b.fresh.unasked = max(b.fresh.unasked, f.allowance.Denied)
+		f.allot(b, aim.Leaders)
 	}
+	b.fresh.release(left)
+	b.backlog.release(left)
 	entries := f.take(b)
 	// Credit holds only for those who gave it.
 	if b.fresh.sent > b.fresh.unasked || b.backlog.sent > b.backlog.unasked {
@@ -224,7 +223,10 @@ func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []outbox.L
 	if carrier != nil {
 		letters = f.pack(letters, peerset.To(carrier), entries, true)
 	}
-	f.pause(left, alarm)
+	if f.pause(left, alarm); left > b.fresh.shareAt {
+		f.notBefore = min(f.notBefore, alarm.Now+left-b.fresh.shareAt)
+		alarm.Set(f.notBefore)
+	}
 	return letters, own
 }
 

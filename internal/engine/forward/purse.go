@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 type purse struct {
 	// unasked may go without credit, and the leaders have been asked for so much more.
 	sent, unasked, asked int
+	// share becomes unasked once no more than shareAt is left until the cutoff.
+	share   int
+	shareAt time.Duration
 	// granted is by leader, and credit the most of those.
 	granted map[int]int
 	credit  int
@@ -36,7 +40,7 @@ func (p *purse) onCredit(leader, bytes int) {
 }
 
 func (p *purse) spend(line *mempool.Line) []*mempool.Entry {
-	entries := line.Take(p.unasked + p.credit - p.sent)
+	entries := line.TakeOldest(p.unasked + p.credit - p.sent)
 	p.sent += mempool.BytesOf(entries)
 	return entries
 }
@@ -44,7 +48,7 @@ func (p *purse) spend(line *mempool.Line) []*mempool.Entry {
 // ask returns how much more credit to ask for, if so many bytes are still to be sent. It asks seldom and for
 // plenty, since on a full machine a leader's messages cost as much as its transactions.
 func (p *purse) ask(unsent int) int {
-	lacking := p.sent + unsent - p.unasked - p.asked
+	lacking := p.sent + unsent - p.share - p.asked
 	if lacking <= 0 || p.credit < p.asked/2 {
 		return 0
 	}
@@ -53,24 +57,41 @@ func (p *purse) ask(unsent int) int {
 	return more
 }
 
-// unasked returns how much may go to some leaders without their credit, with so much time left.
-func (f *Forwarder) unasked(leaders []int, left time.Duration) (fresh, backlog int) {
-	switch a, queue := f.allowance, f.unsent.Fresh.Bytes(); {
+// allot sets how much of a batch may go without credit, and when.
+func (f *Forwarder) allot(b *batch, leaders []int) {
+	a := f.allowance
+	fresh, backlog := a.Share, 0
+	switch {
 	// No credit comes from release 0.3, or across a cut.
 	case slices.ContainsFunc(leaders, f.isOfProtocol4):
-		return max(2*a.Unasked+a.Spare, chain.MaxTxBytes), max(a.Unasked, chain.MaxTxBytes)
-	case f.carrierTo(leaders) != nil:
+		fresh, backlog = 2*a.Share+a.Spare, a.Share
+	case b.carrier != nil:
 		least := min(a.Spare/32, chain.MaxTxBytes)
-		return max(a.Unasked, least), max(a.Unasked/2, least)
-	// A queue would leave all at once, and so would those of the other entry nodes. After a skipped round there is
-	// no time to ask, so it may go if blocks have had room for it.
-	case queue > a.Unasked && left > pace.LongestTrip, queue > max(a.Unasked/2, a.Spare):
-		return 0, 0
-	case f.unsent.Backlog.Bytes() > a.Unasked/4:
-		return a.Unasked, 0
-	default:
-		return a.Unasked, a.Unasked / 4
+		fresh, backlog = max(a.Share, least), max(a.Share/2, least)
+	case f.unsent.Backlog.Bytes() <= a.Share/4:
+		backlog = a.Share / 4
 	}
+	// A share is rounded up or down by lot, so that on average it holds for transactions that are larger than it.
+	b.fresh.share, b.backlog.share = fresh+int(f.lot(b.height, math.Phi)*float64(f.unsent.Fresh.NextBytes())), backlog
+	// A queue leaves all at once. If every node's left at the same time, they would hold up the parent's votes.
+	period := max(f.Pace.Period(), 2*pace.LongestTrip)
+	b.fresh.shareAt, b.backlog.shareAt = pace.Never, period/2+time.Duration(f.lot(b.height, math.Sqrt2)*float64(period/2))
+	if f.unsent.Fresh.Bytes() > fresh {
+		b.fresh.shareAt = b.backlog.shareAt
+	}
+}
+
+// release frees the share if its time has come, with so much left until the cutoff.
+func (p *purse) release(left time.Duration) {
+	if left <= p.shareAt {
+		p.unasked = p.share
+	}
+}
+
+// lot returns a number from 0 to 1. An irrational step spreads them evenly, over the seats and over the heights.
+func (f *Forwarder) lot(height uint64, step float64) float64 {
+	_, lot := math.Modf(float64(uint32(height)+uint32(f.Peers.Self())) * step)
+	return lot
 }
 
 // isOfProtocol4 goes when release 0.3 no longer has to be a peer.
@@ -79,7 +100,7 @@ func (f *Forwarder) isOfProtocol4(seat int) bool { return f.Peers.RulesOf(seat) 
 // backOff takes a final block. A full one serves only a few entry nodes, so in a large set those that it has not served
 // ask less and less often. Their demands would otherwise cost each leader more than its transactions do.
 func (f *Forwarder) backOff(height uint64, allowance flow.Allowance) {
-	const askersWanted = 16
+	const askersWanted = 8
 	asked, credit := 0, 0
 	for _, b := range f.sent {
 		if b.height == height {
@@ -87,7 +108,7 @@ func (f *Forwarder) backOff(height uint64, allowance flow.Allowance) {
 		}
 	}
 	switch {
-	case credit > 0 || allowance.Denied == allowance.Unasked:
+	case credit > 0 || !allowance.IsFull:
 		f.denials, f.asksFrom = 0, 0
 	case asked > 0:
 		f.denials++

@@ -44,7 +44,7 @@ func (in *Pools) Forward(h *height.Height, alarm *pace.Alarm) {
 
 // vacancy returns the room in a block that this node may lead, at the height of h or a later one.
 func (in *Pools) vacancy(h *height.Height, number uint64) forward.Vacancy {
-	v := forward.Vacancy{Held: in.Offers.ReadyBytes() + in.Checker.OfferedBytes(), Due: h.Due}
+	v := forward.Vacancy{Held: in.Offers.ReadyBytes() + in.Checker.OfferedBytes(), Due: h.Due, PartOf: in.Offers.PartOf}
 	switch leader := h.Round.Lead; {
 	case number > h.Turn:
 		v.Window, v.Due = in.Window.LaterBytes(in.Uptime()), h.Due+time.Duration(number-h.Turn)*in.Pace.Period()
@@ -55,18 +55,6 @@ func (in *Pools) vacancy(h *height.Height, number uint64) forward.Vacancy {
 		v.Window = in.Window.BlockBytes(h.Failed, in.Uptime())
 	}
 	return v
-}
-
-// Waiting returns the bytes of fresh transactions for the block of h that are unchecked here, or still lack credit. A member's
-// demand counts only up to its share of the power, so a minority cannot make a block seem full.
-func (in *Pools) Waiting(h *height.Height) int {
-	bytes, window := in.Checker.FreshBytes(), float64(in.Window.BlockBytes(h.Failed, in.Uptime()))
-	for owner, wanted := range in.bank.Wanted(h.Turn) {
-		if seat, isMember := h.Set.ByKey(owner); isMember {
-			bytes += min(wanted, int(window*float64(h.Member(seat).Power)/float64(h.Set.Power())))
-		}
-	}
-	return bytes
 }
 
 // OnDemand takes a member's request for credit.
@@ -132,14 +120,35 @@ func (in *Pools) OnFinal(h *height.Height, executed *ledger.Executed, savedBytes
 	if in.Stranded() != was {
 		in.OnStranded()
 	}
+	block.Left = in.Clients.FreshBefore(builtAt - pace.LongestTrip)
 	in.Allow(block)
 }
+
+// blocksMissed is how many blocks in a row may take nothing from a node that has a queue, as when their leaders fail.
+const blocksMissed = 3
 
 // Allow sets how much the node takes from its clients, and sends to a leader, until the next block.
 func (in *Pools) Allow(last flow.Outcome) {
 	allowance := in.Window.OnFinal(last)
-	in.Clients.Allow(allowance.Held)
-	in.Clients.Age(in.Uptime() - in.Pace.BacklogAfter())
+	period, now := in.Pace.Period(), in.Uptime()
+	limits := mempool.Limits{Bytes: allowance.Held, Backlog: allowance.Backlog, From: in.head.Time, Rate: float64(allowance.Sure) / period.Seconds()}
+	if allowance.IsFull || last.Left > allowance.Share {
+		missed := blocksMissed * period
+		// A carrier's pool is as full as this one, so leaders beyond a cut may get nothing.
+		if in.Rider.SeesCut(now) {
+			missed *= 2
+		}
+		limits.From = limits.From.Add(chain.DurationOf(missed))
+	}
+	in.Clients.Allow(limits)
+	// What has waited only because blocks are full keeps its place, or newer transactions would pass it for ever.
+	if stalledSince := now - in.Pace.BacklogAfter(); in.allowedAt < stalledSince {
+		in.Clients.Age(stalledSince)
+	}
+	in.allowedAt = now
 	in.bank.OnFinal(in.head.LastFull().Turn)
 	in.forwarder.OnFinal(in.head.LastFull().Turn, allowance)
 }
+
+// Waiting returns the bytes of fresh transactions for this node's block that are yet to be checked.
+func (in *Pools) Waiting(*height.Height) int { return in.Checker.FreshBytes() }

@@ -66,6 +66,8 @@ type Pools struct {
 	passedOver int
 	// turn adds up the quick blocks since the last full one. They count as part of the next.
 	turn flow.Outcome
+	// allowedAt is the uptime of the newest block.
+	allowedAt time.Duration
 }
 
 // New returns empty pools, which need a call of Use.

@@ -79,14 +79,14 @@ type Pool struct {
 	ready, parked room
 	// floor is what an owner may hold however full the pool is.
 	floor int
-	// allowance bounds the bytes of ready transactions, which are in byClass.
-	allowance int
-	byClass   classes
-	places    uint64
-	waiting   map[chain.TxID][]*Entry
-	orphans   orphans
-	pledges   pledges
-	leash     leash
+	// limits bound the ready transactions, whose bytes are in byClass.
+	limits  Limits
+	byClass classes
+	places  uint64
+	waiting map[chain.TxID][]*Entry
+	orphans orphans
+	pledges pledges
+	leash   leash
 }
 
 // A room is a list of entries with the bytes that each owner has in it.
@@ -107,7 +107,7 @@ func (r *room) count(e *Entry, sign int) {
 // floor above 0 is only for owners that are few and answer for their waste, and so need no leash.
 func New(capacity, floor int) *Pool {
 	return &Pool{
-		byID: map[chain.TxID]*Entry{}, waiting: map[chain.TxID][]*Entry{}, pledges: pledges{}, floor: floor, allowance: capacity,
+		byID: map[chain.TxID]*Entry{}, waiting: map[chain.TxID][]*Entry{}, pledges: pledges{}, floor: floor, limits: Limits{Bytes: capacity, Backlog: capacity},
 		ready:  room{capacity: capacity, byOwner: map[Owner]int{}},
 		parked: room{capacity: capacity / 4, byOwner: map[Owner]int{}},
 	}
@@ -121,6 +121,21 @@ func (p *Pool) Bytes() int { return p.ready.used + p.parked.used }
 
 // ReadyBytes returns the size of the transactions that a block could hold.
 func (p *Pool) ReadyBytes() int { return p.byClass.total() }
+
+// FreshBefore returns the size of the ready transactions that arrived before an uptime, and are no backlog.
+func (p *Pool) FreshBefore(at time.Duration) (bytes int) {
+	for _, e := range p.ready.entries {
+		if e.Arrived < at && !e.Backlog {
+			bytes += len(e.Raw)
+		}
+	}
+	return bytes
+}
+
+// PartOf returns an owner's fraction of the ready transactions.
+func (p *Pool) PartOf(owner Owner) float64 {
+	return float64(p.ready.byOwner[owner]) / float64(max(p.ready.used, 1))
+}
 
 // Has reports whether a transaction is in the pool.
 func (p *Pool) Has(id chain.TxID) bool {
@@ -137,19 +152,34 @@ func (p *Pool) Holds(tx *chain.Tx) bool {
 	return held != nil && bytes.Equal(held.Raw, tx.Raw)
 }
 
-// Allow bounds the bytes of ready transactions that the pool takes from now on, within its capacity.
-func (p *Pool) Allow(bytes int) {
+// Allow sets what the pool takes from now on, within its capacity.
+func (p *Pool) Allow(limits Limits) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.allowance = bytes
+	p.limits = limits
 }
 
 // ownersShare lets one owner have that many times what is left of the allowance, so a newcomer finds room.
 const ownersShare = 8
 
-// fits keeps half of the allowance for fresh entries and half for a backlog, whatever the other has taken.
+// refusal says why the pool would not take a ready entry that came behind so many other bytes, or is nil.
+func (p *Pool) refusal(e *Entry, behind int) error {
+	switch {
+	case !p.fits(e, behind):
+		return ErrNoRoom
+	case !p.limits.reaches(e, *p.byClass.of(e)+behind):
+		return ErrOutwaited
+	default:
+		return nil
+	}
+}
+
+// fits keeps three quarters of the allowance for fresh entries, whatever a backlog has taken.
 func (p *Pool) fits(e *Entry, behind int) bool {
-	left := max(p.allowance-p.byClass.total(), p.allowance/2-*p.byClass.of(e)) - behind
+	left := max(p.limits.Bytes-p.byClass.total(), p.limits.Bytes/4*3-p.byClass.fresh) - behind
+	if e.Backlog {
+		left = p.limits.Backlog - p.byClass.backlog - behind
+	}
 	held := p.ready.byOwner[e.Owner]
 	return held < ownersShare*left && p.leash.lets(e.Owner, held) && held+weight(e.Tx) <= p.ready.capacity-p.ready.used || held+weight(e.Tx) <= p.floor
 }
@@ -190,11 +220,11 @@ func (p *Pool) Add(e *Entry, final Ledger) error {
 		err = ErrPledged
 	case !isReady:
 		err = p.park(e)
-	case !p.fits(e, 0):
-		err = ErrNoRoom
 	default:
-		p.byID[e.ID] = e
-		p.release(e)
+		if err = p.refusal(e, 0); err == nil {
+			p.byID[e.ID] = e
+			p.release(e)
+		}
 	}
 	if err == nil {
 		p.pledges.add(e.Sender, e.Pledge)

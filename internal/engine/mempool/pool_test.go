@@ -204,7 +204,7 @@ func TestAnAllowanceKeepsRoomForEachClassAndForANewcomer(t *testing.T) {
 	for _, backlogFirst := range []bool{false, true} {
 		b, owner := newBench(0), byte(0)
 		size := len(b.entry(0, nil).Raw)
-		b.Allow(20 * size)
+		b.Allow(Limits{Bytes: 20 * size, Backlog: 20 * size})
 		fill := func(backlog bool, nextOwner byte) (count int) {
 			for ; ; count++ {
 				owner += nextOwner
@@ -218,6 +218,6 @@ func TestAnAllowanceKeepsRoomForEachClassAndForANewcomer(t *testing.T) {
 		require.Greater(t, alone, 10, "one sender may use most of it")
 		require.Less(t, alone, 20)
 		require.Equal(t, 20-alone, fill(backlogFirst, 1))
-		require.Equal(t, 10, fill(!backlogFirst, 1))
+		require.Equal(t, map[bool]int{false: 20, true: 15}[backlogFirst], fill(!backlogFirst, 1))
 	}
 }

@@ -98,6 +98,27 @@ type lane struct {
 	taken   int
 }
 
+// NextBytes returns the size of the oldest transaction, or 0.
+func (q *Line) NextBytes() int {
+	if len(q.entries) == 0 {
+		return 0
+	}
+	return len(q.entries[0].Raw)
+}
+
+// TakeOldest is Take, but gives the first half of the room to the oldest entries. So however many owners come after
+// an entry, its turn comes.
+func (q *Line) TakeOldest(room int) []*Entry {
+	if q.bytes <= room {
+		return q.Take(room)
+	}
+	var oldest []*Entry
+	for half := room / 2; room > half && q.NextBytes() <= room; q.entries = q.entries[1:] {
+		oldest, room, q.bytes = append(oldest, q.entries[0]), room-q.NextBytes(), q.bytes-q.NextBytes()
+	}
+	return append(oldest, q.Take(room)...)
+}
+
 // Take removes up to room bytes from the line. The owners take turns in what it returns, since a
 // block may also run out of work.
 //

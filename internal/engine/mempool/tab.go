@@ -23,8 +23,8 @@ func (t *Tab) Reserve(owner Owner, tx *chain.Tx, backlog bool) error {
 	p := t.pool
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	if !p.fits(&Entry{Tx: tx, Owner: owner, Backlog: backlog}, t.bytes) {
-		return ErrNoRoom
+	if err := p.refusal(&Entry{Tx: tx, Owner: owner, Backlog: backlog}, t.bytes); err != nil {
+		return err
 	}
 	if p.leash.isOn() {
 		if !p.leash.lets(owner, p.ready.byOwner[owner]+t.byOwner[owner]) {

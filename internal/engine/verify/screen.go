@@ -63,7 +63,7 @@ func (s Sieve) Sift(candidates []Candidate, pool *mempool.Pool, owner func(*chai
 				continue
 			}
 			// In an overload most are refused, so that must cost next to nothing.
-			if c.Copy = s.Gate.Saved(c.Tx.ID) || pool.Holds(c.Tx); c.Copy {
+			if c.Copy = s.Gate.Saved(c.Tx.ID) || pool.Holds(c.Tx); c.Copy || c.Tx.Guard.Expiry < s.Soonest {
 				continue
 			}
 			if c.Err = tab.Reserve(owner(c.Tx), c.Tx, c.Backlog); c.Err == nil {

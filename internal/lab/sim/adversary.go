@@ -42,10 +42,11 @@ const (
 	stakeMover      = "stake mover"
 	framer          = "framer"
 	stuffer         = "stuffer"
+	hoarder         = "credit hoarder"
 )
 
-// allAdversaries has also those that are too costly to simulate in every random run.
-var allAdversaries = append(slices.Clip(drawnAdversaries), adversary{stuffer, false, stuff})
+// allAdversaries has also those that are too costly to simulate in every random run, or that matter only under a heavy load.
+var allAdversaries = append(slices.Clip(drawnAdversaries), adversary{stuffer, false, stuff}, adversary{hoarder, false, hoardCredit})
 
 var drawnAdversaries = []adversary{
 	{equivocator, true, equivocate},

@@ -58,6 +58,9 @@ type Exam struct {
 	Cheats    string `json:"cheats"`
 	// Judged adds an ending without faults, and holds the run to the rules.
 	Judged bool `json:"judged"`
+
+	// beside, if set, starts a test's own users as the load starts.
+	beside func(*load)
 }
 
 // DefaultExam is one consumer at full load.
@@ -262,7 +265,9 @@ func (x *Exam) play(ctx context.Context, played *schedule.Schedule, trace io.Wri
 	w.runUntil(loadStart, isOver)
 	d.world, w.weather = w, weatherOf(d.layout, nil)
 	s := &sitting{load: w.startLoad(w.ledgers[len(w.ledgers)-x.Ledgers:], x), dealer: d, world: w}
-	d.begin(s.load)
+	if d.begin(s.load); x.beside != nil {
+		x.beside(s.load)
+	}
 	for _, b := range d.blows {
 		w.calmAt = max(w.calmAt, d.start+b.End()+x.linger())
 	}

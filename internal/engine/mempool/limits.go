@@ -1,0 +1,32 @@
+package mempool
+
+import (
+	"fmt"
+
+	"harbor/chain"
+)
+
+// ErrOutwaited turns away a transaction that might expire before its turn came.
+var ErrOutwaited = fmt.Errorf("%w, or sign with a later expiry: this one might expire in the queue", ErrNoRoom)
+
+// Limits say which ready transactions a pool takes.
+type Limits struct {
+	// Bytes bounds them all, and Backlog those that have waited long.
+	Bytes, Backlog int
+	// Blocks are expected to take at least Rate bytes a second, starting at From. A Rate of 0 sets no limit.
+	From chain.Time
+	Rate float64
+}
+
+// BacklogShare is how many bytes of fresh transactions a full block holds for each byte of a backlog.
+const BacklogShare = 8
+
+// reaches reports whether an entry that has so many bytes of its class before it would be saved before it expires.
+// Only half of the rate is sure to go to the oldest, since later senders have turns too (Line.TakeOldest).
+func (l Limits) reaches(e *Entry, ahead int) bool {
+	rate := l.Rate / 2
+	if e.Backlog {
+		rate = l.Rate / BacklogShare
+	}
+	return l.Rate == 0 || float64(ahead) < rate*e.Guard.Expiry.Since(l.From).Std().Seconds()
+}

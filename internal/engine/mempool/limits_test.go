@@ -1,0 +1,39 @@
+package mempool
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+)
+
+func TestAPoolTakesOnlyWhatBlocksReachBeforeItExpires(t *testing.T) {
+	b := newBench(0)
+	size := len(b.entry(1, nil).Raw)
+	b.Allow(Limits{Bytes: testCapacity, From: now, Rate: float64(20 * size)})
+	require.Equal(t, 10, b.flood(1, nil))
+	require.ErrorIs(t, b.add(b.entry(2, nil)), ErrOutwaited)
+	require.ErrorIs(t, b.OpenTab().Reserve(Owner{2}, b.entry(2, nil).Tx, false), ErrNoRoom, "its signature would be checked in vain")
+	require.NoError(t, b.add(b.expiring(2, nil, expiry.Add(chain.Second))))
+}
+
+func TestAnEntrysTurnComesHoweverManyOwnersFollowIt(t *testing.T) {
+	b, q := newBench(0), new(Queue)
+	var last *Entry
+	for range 20 {
+		last = b.entry(0, nil)
+		require.NoError(t, b.add(last))
+	}
+	var taken []*Entry
+	for block := range byte(4) {
+		for owner := range byte(20) {
+			require.NoError(t, b.add(b.entry(1+20*block+owner, nil)))
+		}
+		q.Fill(b.Pool)
+		taken = q.Fresh.TakeOldest(10 * len(last.Raw))
+		require.Len(t, taken, 10)
+		require.NotEqual(t, Owner{0}, taken[9].Owner, "the later owners have no turn")
+	}
+	require.Contains(t, taken, last)
+}

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/engine"
+	"harbor/internal/lab/schedule"
+)
+
+// lapses has one more user hand each honest node two payments a second, and never send one again. It returns how many
+// of those were accepted, and how many of the accepted were not saved.
+//
+// A door cannot allow for a cut that it has not noticed, so what was accepted before then does not count.
+func lapses(t *testing.T, x Exam, faults string, lifetime chain.Duration) (accepted, lapsed int) {
+	const noticedWithin = 5 * time.Second
+	var taken []*order
+	countsFrom := measuringStart
+	played := must(schedule.Parse(faults))
+	for _, fault := range played.Faults {
+		if fault.Kind == schedule.Cut {
+			countsFrom = measuringStart + fault.At + noticedWithin
+		}
+	}
+	x.beside = func(l *load) {
+		w, c := l.world, l.ledgers[0].chronicle
+		w.every(time.Second/2, func() {
+			for _, n := range c.nodes {
+				if l.stopped || !n.isAwake() {
+					continue
+				}
+				o := w.sign(c, users[0], "", lifetime, w.pay())
+				n.process.takeAtCost([]*order{o}, false, func(answers []engine.Admission) {
+					if answers[0].Err == nil && w.now >= countsFrom {
+						taken, l.open = append(taken, o), l.open+1
+						w.after(lifetime.Std()+time.Second, func() { l.open-- })
+					}
+				})
+			}
+		})
+	}
+	x.sit(t, played)
+	for _, o := range taken {
+		if o.ledger.savedAt[o.ID] == 0 {
+			lapsed++
+		}
+	}
+	return len(taken), lapsed
+}
+
+func TestAnOverloadedLedgerSavesWhatItsNodesAccept(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each case takes several seconds")
+	}
+	t.Parallel()
+	for name, c := range map[string]struct {
+		validators, mbit, scale int
+		faults                  string
+	}{
+		"full links":           {10, 4, 10, "at 0s for 20s burst quill 4000"},
+		"full machines":        {7, 500, 20, "at 0s for 20s cpu-limit all 0.1\nat 5s for 15s burst quill 5000"},
+		"links never measured": {4, 1, 5, "at 0s for 20s burst quill 2000"},
+		"across a cut":         {10, 4, 10, "at 0s for 20s burst quill 4000\nat 5s for 15s cut A C"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			x := DefaultExam()
+			x.Validators, x.UplinkMbit, x.Scale, x.Cores, x.Rate = c.validators, c.mbit, c.scale, 1, 30
+			for x.Seed = 1; x.Seed <= 2; x.Seed++ {
+				accepted, lapsed := lapses(t, x, "phase full 20s\n"+c.faults, 10*chain.Second)
+				require.Zero(t, lapsed, "of %d with seed %d", accepted, x.Seed)
+				require.Positive(t, accepted)
+			}
+		})
+	}
+}
