@@ -8,6 +8,8 @@
 # LAYOUT and LOAD replace the flags "--consumers 1" and "--ledger quill". WARM_UP is in seconds.
 # CORES=2 gives each validator that many cores of its own, and leaves the rest to the load.
 # FAULT="KILL 0" or "STOP 1 2 3" signals the validators of those numbers 10 s into the load.
+# CUTS="15:B>A,B>C 4:A>C,C>A" drops what region B sends to A and C for 15 s, and then cuts A from C for 4 s. The first cut
+# begins 5 s into the load, and each is followed by 15 s of calm. "B~A" drops only packets with data. This needs nft and jq.
 # shellcheck disable=SC2086 # Lists of flags are meant to split.
 set -euo pipefail
 programs=$1 count=$2 stake=$3 rate=$4 seconds=$5
@@ -24,6 +26,9 @@ inside() { ip netns exec "$prefix$1" "${@:2}"; }
 mapfile -t region_of < <(for i in $(seq 0 $((count - 1))); do
   echo $(((i * 15 >= count * 6) + (i * 15 >= count * 11)))
 done | shuf)
+# A region that is cut off must hold under a third of the power. With uneven stake, this gives 45%, 32% and 23%.
+pattern=012010210201012
+[ -z "${CUTS:-}" ] || for i in "${!region_of[@]}"; do region_of[i]=${pattern:i%15:1}; done
 hosts=$(for region in "${region_of[@]}"; do echo "198.18.0.$((region + 1))"; done | paste -sd,)
 export HARBOR_HOME=$work/home GOMAXPROCS=${GOMAXPROCS:-2}
 "$programs/harbor-lab" layout --hosts "$hosts" --index "$(seq -s, 0 $((count - 1)))" --seed "$seed" --genesis "$genesis" \
@@ -42,6 +47,22 @@ for region in 0 1 2; do
     --summary "$work/$region.summary" --history "$work/$region.history" >"$work/$region.load" 2>&1 &
   shares+=($!)
 done
+sleep_until() { sleep "$(date +%s.%N | awk -v at=$((start + $1)) '{ print (at > $1 ? at - $1 : 0) }')"; }
+at=5 spans=()
+for cut in ${CUTS:-}; do
+  sleep_until $at
+  for way in $(tr ABC, '012 ' <<<"${cut#*:}"); do
+    # An acknowledgement has up to 80 bytes, and the smallest TLS record makes it more.
+    [ "${way:1:1}" = '>' ] && least=0 || least=81
+    inside "${way:2}" nft "table ip cut { chain in { type filter hook input priority 0;
+      ip saddr 198.18.0.$((${way::1} + 1)) ip length >= $least drop; }; }"
+  done
+  heals=$((at + ${cut%%:*}))
+  sleep_until $heals
+  for region in 0 1 2; do inside $region nft flush ruleset; done
+  # A cut also delays what was sent just before it.
+  spans+=("$cut $((at - 1)) $heals" "healed $heals $((heals + 13))") at=$((heals + 15))
+done
 read -r signal victims <<<"${FAULT:-}"
 if [ -n "$signal" ]; then
   sleep $((start + 10 - $(date +%s)))
@@ -53,8 +74,14 @@ if [ -n "$signal" ]; then
   "$programs/harbor-lab" report --from 20s "$work"/*.summary
 fi
 measured=$(for i in "${!region_of[@]}"; do [ "${region_of[i]}" != 0 ] || echo "--validator v$i"; done)
-[ -n "$signal" ] || inside 0 "$programs/harbor-lab" usage $measured --start $start --duration "${seconds}s"
+[ -n "$signal${CUTS:-}" ] || inside 0 "$programs/harbor-lab" usage $measured --start $start --duration "${seconds}s"
 wait "${shares[@]}"
 "$programs/harbor-lab" report "$work"/*.summary
+for span in "${spans[@]}"; do
+  read -r name from to <<<"$span"
+  echo "$name: p99 in A, B and C" "$(for summary in "$work"/?.summary; do
+    "$programs/harbor-lab" report --from "${from}s" --to "${to}s" --json "$summary" | jq '[.ledgers[].p99_ms] | max'
+  done | xargs)"
+done
 cat "$work"/?.history >"$work/all"
 inside 0 "$programs/harbor-lab" audit --history "$work/all" | tail -n 1

@@ -61,6 +61,8 @@ func (e *Exam) aimFaults(played *schedule.Schedule) error {
 		switch {
 		case b.Kind == schedule.FreezeLeaders || b.Kind == schedule.PowerCut:
 			return fmt.Errorf("only the simulator can play %s; on hosts, use %s or %s", b.Kind, schedule.Freeze, schedule.Kill)
+		case b.Kind == schedule.Muted || b.Kind == schedule.MuteLinks:
+			return fmt.Errorf("only the simulator can play %s; on hosts, use %s", b.Kind, schedule.Unheard)
 		case b.At%time.Second != 0 || b.For%time.Second != 0:
 			return fmt.Errorf("on hosts, %.80q must begin and end on whole seconds", &b.Fault)
 		}

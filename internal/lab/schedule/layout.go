@@ -99,7 +99,7 @@ type Blow struct {
 	Fault
 	// Hits tells for each site whether it is in the fault's group.
 	Hits []bool
-	// peers is the other side of a cut, and links those of CutLinks, lower site first.
+	// peers is the other side of a cut, and links those of CutLinks, lower site first, or of MuteLinks, sender first.
 	peers []bool
 	links map[[2]int]bool
 }
@@ -112,8 +112,13 @@ func (b *Blow) Drops(from, to int) bool {
 	case Unheard:
 		return b.Hits[from] && b.peers[to]
 	default:
-		return b.links[[2]int{min(from, to), max(from, to)}]
+		return b.Kind == CutLinks && b.links[[2]int{min(from, to), max(from, to)}]
 	}
+}
+
+// Mutes reports whether the blow stops only the packets with data from one site to another.
+func (b *Blow) Mutes(from, to int) bool {
+	return b.Kind == Muted && b.Hits[from] && b.peers[to] || b.Kind == MuteLinks && b.links[[2]int{from, to}]
 }
 
 // Loads reports whether the blow is a burst on a ledger.
@@ -153,7 +158,7 @@ func (l *Layout) aim(b *Blow) (err error) {
 	for i, hit := range b.Hits {
 		b.peers[i] = b.peers[i] && !hit
 	}
-	if b.Kind == CutLinks {
+	if b.Kind == CutLinks || b.Kind == MuteLinks {
 		l.drawLinks(b)
 	}
 	return nil
@@ -162,8 +167,8 @@ func (l *Layout) aim(b *Blow) (err error) {
 func (l *Layout) drawLinks(b *Blow) {
 	var all [][2]int
 	for to := range l.Regions {
-		for from := range to {
-			if b.Hits[from] || b.Hits[to] {
+		for from := range l.Regions {
+			if (from < to || from > to && b.Kind == MuteLinks) && (b.Hits[from] || b.Hits[to]) {
 				all = append(all, [2]int{from, to})
 			}
 		}

@@ -41,7 +41,7 @@ type Fault struct {
 	Kind Kind          `json:"kind"`
 	// On is a group, as Layout.Members reads it. For Burst and FreezeLeaders it is a ledger.
 	On string `json:"on"`
-	// Peers is the other side of Cut and Unheard. Empty is everyone else.
+	// Peers is the other side of Cut, Unheard and Muted. Empty is everyone else.
 	Peers string `json:"peers,omitempty"`
 	// Amount is in the unit of the kind.
 	Amount float64 `json:"amount,omitempty"`
@@ -53,11 +53,14 @@ func (f *Fault) End() time.Duration { return f.At + f.For }
 // A Kind is what a fault does.
 type Kind string
 
-// The kinds. A cut drops packets without a reset, and Unheard drops only those that leave the group.
+// The kinds. A cut drops packets without a reset, and Unheard drops only those that leave the group. Muted and
+// MuteLinks let bare acknowledgements pass, so the other direction works on.
 const (
 	Cut           Kind = "cut"
 	Unheard       Kind = "unheard"
 	CutLinks      Kind = "cut-links"
+	Muted         Kind = "muted"
+	MuteLinks     Kind = "mute-links"
 	Loss          Kind = "loss"
 	ThinLink      Kind = "thin-link"
 	Freeze        Kind = "freeze"
@@ -76,8 +79,9 @@ var amounts = map[Kind]struct {
 	unit        string
 	least, most float64
 }{
-	Cut: {}, Unheard: {}, Freeze: {}, Kill: {}, PowerCut: {},
+	Cut: {}, Unheard: {}, Muted: {}, Freeze: {}, Kill: {}, PowerCut: {},
 	CutLinks:      {"percent of the group's links", 1, 100},
+	MuteLinks:     {"percent of the directions of the group's links", 1, 100},
 	Loss:          {"percent of packets", 1, 50},
 	ThinLink:      {"Mbit/s", 1, 100_000},
 	FreezeLeaders: {"leaders in a row", 1, 8},
@@ -203,7 +207,7 @@ func (s *Schedule) add(words []string) error {
 	amount, known := amounts[f.Kind]
 	switch {
 	case len(words) == 6 || !known:
-	case f.Kind == Cut || f.Kind == Unheard:
+	case f.Kind == Cut || f.Kind == Unheard || f.Kind == Muted:
 		f.Peers = words[6]
 	case amount.unit == "":
 		return fmt.Errorf("%s takes no amount", f.Kind)

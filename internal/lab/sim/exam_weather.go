@@ -9,8 +9,8 @@ import (
 
 // Weather is what some blows of a schedule add up to.
 type weather struct {
-	// dropped tells for two sites whether no packet passes from the first to the second.
-	dropped [][]bool
+	// dropped tells for two sites whether no packet passes from the first to the second, and muted whether none with data does.
+	dropped, muted [][]bool
 	// ailments is by validator.
 	ailments []ailments
 }
@@ -54,15 +54,16 @@ func (a *ailments) add(b *schedule.Blow) {
 		a.diskOperations = tighter(a.diskOperations, b.Amount)
 	case schedule.CPULimit:
 		a.cores = tighter(a.cores, b.Amount)
-	case schedule.Cut, schedule.Unheard, schedule.CutLinks, schedule.Burst:
+	case schedule.Cut, schedule.Unheard, schedule.CutLinks, schedule.Muted, schedule.MuteLinks, schedule.Burst:
 	}
 }
 
 func weatherOf(layout *schedule.Layout, blows []*schedule.Blow) *weather {
-	w := &weather{dropped: make([][]bool, layout.Sites()), ailments: make([]ailments, len(layout.Stakes))}
+	w := &weather{dropped: make([][]bool, layout.Sites()), muted: make([][]bool, layout.Sites()), ailments: make([]ailments, len(layout.Stakes))}
 	for from := range w.dropped {
 		for to := range layout.Sites() {
 			w.dropped[from] = append(w.dropped[from], slices.ContainsFunc(blows, func(b *schedule.Blow) bool { return b.Drops(from, to) }))
+			w.muted[from] = append(w.muted[from], slices.ContainsFunc(blows, func(b *schedule.Blow) bool { return b.Mutes(from, to) }))
 		}
 	}
 	for _, b := range blows {
@@ -200,4 +201,6 @@ func (d *dealer) strikesAt(at time.Duration) bool {
 }
 
 // joins reports whether packets pass both ways between two sites.
-func (w *weather) joins(a, b int) bool { return !w.dropped[a][b] && !w.dropped[b][a] }
+func (w *weather) joins(a, b int) bool {
+	return !w.dropped[a][b] && !w.dropped[b][a] && !w.muted[a][b] && !w.muted[b][a]
+}

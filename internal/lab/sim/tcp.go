@@ -37,8 +37,12 @@ func (w *world) drops(from, to *node) bool {
 	return w.weather != nil && w.weather.dropped[from.validator.index][to.validator.index]
 }
 
-// isSevered reports whether packets fail either way. A connection needs both, for its acknowledgements.
-func (w *world) isSevered(a, b *node) bool { return w.drops(a, b) || w.drops(b, a) }
+// isSevered reports whether data from one node to another goes unacknowledged, because it is lost or its acknowledgements are.
+func (w *world) isSevered(from, to *node) bool { return w.losesData(from, to) || w.drops(to, from) }
+
+func (w *world) losesData(from, to *node) bool {
+	return w.drops(from, to) || w.weather != nil && w.weather.muted[from.validator.index][to.validator.index]
+}
 
 // stalls reports whether a message must wait for its link to recover. If so, retry is called then.
 func (e *end) stalls(bytes int, retry func()) bool {
@@ -55,7 +59,7 @@ func (e *end) stalls(bytes int, retry func()) bool {
 	if s.room -= bytes; s.room >= 0 || s.sentAt == 0 {
 		s.sentAt = w.now
 	}
-	if s.room >= 0 && len(s.waiting) == 0 && w.now < s.openUntil && !w.drops(from, to) {
+	if s.room >= 0 && len(s.waiting) == 0 && w.now < s.openUntil && !w.losesData(from, to) {
 		return false
 	}
 	s.waiting, s.bytes = append(s.waiting, retry), s.bytes+bytes
@@ -98,7 +102,7 @@ func (e *end) resendAfter(wait, givesUpAt time.Duration) {
 // hearClose closes an end whose far one has closed, once word of that can come. Across a cut, an end that
 // sends nothing stays open.
 func (e *end) hearClose() {
-	if w := e.owner.world; !e.closed && w.drops(e.far.owner.node, e.owner.node) {
+	if w := e.owner.world; !e.closed && w.losesData(e.far.owner.node, e.owner.node) {
 		w.after(meshPeriod, e.hearClose)
 		return
 	}
@@ -111,7 +115,7 @@ func (p *process) connects(other *node) bool {
 	if w.now < p.redialAt[other] {
 		return false
 	}
-	if w.isSevered(p.node, other) {
+	if w.isSevered(p.node, other) || w.isSevered(other, p.node) {
 		p.redialAt[other] = w.now + redialGap/2 + w.upTo(redialGap/2)
 		return false
 	}
