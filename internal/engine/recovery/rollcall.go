@@ -15,7 +15,8 @@ import (
 )
 
 // A rollCall is how a validator that has started behind a cut gets the answers that R1 and R2 need. Its peers
-// carry its nonce to those whom it cannot reach, and bring back their signed positions.
+// carry its nonce to those whom it cannot reach, and bring back their signed positions. A peer that is cut from some of
+// those too hands their part of the call to one other, which hands it no further.
 type rollCall struct {
 	// calledAt is when this node last asked, and next the seat at which it goes on.
 	calledAt time.Duration
@@ -29,6 +30,9 @@ type rollCall struct {
 type carriedCall struct {
 	caller *peerset.Peer
 	nonce  chain.Hash
+	// second, if set, has been asked for those who are beyond this node's own reach.
+	second *peerset.Peer
+	beyond []chain.PublicKey
 	// owesAnswer and owesLock are those who were asked, and have not sent that yet.
 	owesAnswer, owesLock []chain.PublicKey
 	at                   time.Duration
@@ -77,7 +81,7 @@ func (r *Recovery) CallRoll(h *height.Height, alarm *pace.Alarm) {
 		call := &wire.Call{Nonce: r.Nonce}
 		for left := len(members); left > 0 && len(call.Onward) < wire.MaxOnward; left-- {
 			c.next = (c.next + 1) % len(members)
-			if key := members[c.next].Key; !r.hasVouched(key) || c.next != h.Self && slices.Contains(locks, c.next) {
+			if key := members[c.next].Key; c.next != h.Self && (!r.hasVouched(key) || slices.Contains(locks, c.next)) {
 				call.Onward = append(call.Onward, key)
 			}
 		}
@@ -92,7 +96,9 @@ func (r *Recovery) OnCall(h *height.Height, p *peerset.Peer, call *wire.Call) {
 	switch {
 	case p.Seat < 0 || !r.Affords(p, peerset.CostOfAnswer):
 	case len(call.Onward) > 0:
-		r.carryCall(p, call)
+		if carried := r.carryCall(p, call); carried != nil && !isHandedOn(p, call) {
+			r.handOn(h, carried)
+		}
 	default:
 		// It may be asked for either key around a rotation.
 		r.Seat.Pen.Answer(&signer.Request{Position: &signer.Position{Nonce: call.Nonce, At: r.Seat.Position(h)}}, func(reply *signer.Reply) {
@@ -105,7 +111,29 @@ func (r *Recovery) OnCall(h *height.Height, p *peerset.Peer, call *wire.Call) {
 	}
 }
 
-func (r *Recovery) carryCall(caller *peerset.Peer, call *wire.Call) {
+// isHandedOn goes by the mark of a first carrier, which names itself. No caller needs its own answer.
+func isHandedOn(from *peerset.Peer, call *wire.Call) bool {
+	return slices.Contains(from.Keys, call.Onward[0])
+}
+
+// handOn asks another peer each time, so that a repeated call finds one beyond the cut.
+func (r *Recovery) handOn(h *height.Height, call *carriedCall) {
+	beyond := slices.DeleteFunc(slices.Clone(call.owesAnswer), func(key chain.PublicKey) bool {
+		seat, isMember := h.Set.ByKey(key)
+		return !isMember || !r.Peers.IsPathBroken(seat)
+	})
+	if len(beyond) == 0 || h.Self < 0 {
+		return
+	}
+	onward := append([]chain.PublicKey{h.Member(h.Self).Key}, beyond[:min(len(beyond), wire.MaxOnward-1)]...)
+	for _, second := range r.Peers.Reachable(1, func(p *peerset.Peer) bool { return p != call.caller }) {
+		call.second, call.beyond = second, beyond
+		r.Out.Send(outbox.Control, peerset.To(second), &wire.Message{Call: &wire.Call{Nonce: call.nonce, Onward: onward}})
+	}
+}
+
+// carryCall returns nil if there is no room for the call.
+func (r *Recovery) carryCall(caller *peerset.Peer, call *wire.Call) *carriedCall {
 	c, now, own := &r.rollCall, r.Uptime(), 0
 	c.carried = slices.DeleteFunc(c.carried, func(each carriedCall) bool { return now >= each.at+callOpenFor })
 	for _, each := range c.carried {
@@ -114,10 +142,11 @@ func (r *Recovery) carryCall(caller *peerset.Peer, call *wire.Call) {
 		}
 	}
 	if own >= callsOfAPeer || len(c.carried) >= mostCarriedCalls {
-		return
+		return nil
 	}
-	c.carried = append(c.carried, carriedCall{caller, call.Nonce, slices.Clone(call.Onward), slices.Clone(call.Onward), now})
+	c.carried = append(c.carried, carriedCall{caller: caller, nonce: call.Nonce, owesAnswer: slices.Clone(call.Onward), owesLock: slices.Clone(call.Onward), at: now})
 	r.Out.Send(outbox.Control, r.Peers.Holders(call.Onward, caller), &wire.Message{Call: &wire.Call{Nonce: call.Nonce}})
+	return &c.carried[len(c.carried)-1]
 }
 
 // OnAnswer takes an answer for this node, or passes on one that it has asked for. A carrier does not check the
@@ -136,7 +165,7 @@ func (r *Recovery) OnAnswer(h *height.Height, p *peerset.Peer, answer *wire.Answ
 	return true
 }
 
-// bringBack passes an Answer or a Lock from the holder of its key to whoever has called for it, once.
+// bringBack passes an Answer or a Lock from the holder of its key, or the second carrier, to whoever has called for it, once.
 func (r *Recovery) bringBack(from *peerset.Peer, nonce chain.Hash, key chain.PublicKey, m *wire.Message) {
 	for i := range r.rollCall.carried {
 		call := &r.rollCall.carried[i]
@@ -144,7 +173,7 @@ func (r *Recovery) bringBack(from *peerset.Peer, nonce chain.Hash, key chain.Pub
 		if m.Lock != nil {
 			owing = &call.owesLock
 		}
-		if place := slices.Index(*owing, key); place >= 0 && call.nonce == nonce && slices.Contains(from.Keys, key) {
+		if place := slices.Index(*owing, key); place >= 0 && call.nonce == nonce && (slices.Contains(from.Keys, key) || from == call.second && slices.Contains(call.beyond, key)) {
 			*owing = slices.Delete(*owing, place, place+1)
 			r.Out.Send(outbox.Control, peerset.To(call.caller), m)
 		}

@@ -37,6 +37,20 @@ func TestAValidatorThatRestartsBehindACutSignsAndServesThroughACarrier(t *testin
 	}
 }
 
+func TestAValidatorSignsAgainThoughItsOnePeerIsCutFromAThird(t *testing.T) {
+	t.Parallel()
+	s, rider := restartBehindACut(t, 10)
+	nodes := s.provider().nodes
+	carrier, beyond := nodes[8], nodes[:4]
+	s.mesh.cuts.add(func(from, to *node) bool {
+		return from == carrier && slices.Contains(beyond, to) || to == carrier && slices.Contains(beyond, from)
+	})
+	s.await("it signs and serves", func() bool {
+		status := rider.process.engine.Status()
+		return status.Signing && status.CaughtUp
+	})
+}
+
 func TestACarrierCannotForgeOrReplayAnswers(t *testing.T) {
 	t.Parallel()
 	s, rider := restartBehindACut(t, 4)
