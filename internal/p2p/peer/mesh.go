@@ -177,7 +177,7 @@ func (m *Mesh) Queued(id ID) int {
 const AckDelay = 50 * time.Millisecond
 
 // IsStalled reports whether id's machine is late to acknowledge what was sent to it. That tells a broken path from a
-// slow or frozen process, whose kernel still answers. Where the system cannot tell, it is always true.
+// slow or frozen process, whose kernel still answers. Only Linux can tell.
 func (m *Mesh) IsStalled(id ID) bool {
 	l := m.link(id)
 	return l == nil || isStalled(l.socket.raw)

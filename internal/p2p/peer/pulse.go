@@ -33,11 +33,12 @@ type pulse struct {
 	handling atomic.Bool // the reader is in the handler, and cannot hear
 
 	// Used by the sweep alone.
-	unanswered int // sweeps in a row that found a message unanswered
-	silent     int // sweeps since a ping after which nothing was heard, from 1; otherwise 0
-	cut        int // sweeps in a row that found sent bytes unacknowledged
-	rest       int // sweeps to go until a routine ping; the first comes at once, to better the handshake's sample
-	restAtMost int // the mean of the last rest
+	unanswered int           // sweeps in a row that found a message unanswered
+	silent     int           // sweeps since a ping after which nothing was heard, from 1; otherwise 0
+	cut        int           // sweeps in a row that found sent bytes unacknowledged
+	rest       int           // sweeps to go until a routine ping; the first comes at once, to better the handshake's sample
+	restAtMost int           // the mean of the last rest
+	resendGap  time.Duration // the longest that TCP has been told to wait between two tries
 
 	mu        sync.Mutex
 	pingedAt  time.Time // zero when no pong is due
@@ -135,7 +136,11 @@ func (p *pulse) roundTrip() time.Duration {
 // isCut is for the sweep. Loopback is never cut: its acknowledgements fail only on an overloaded machine,
 // which new handshakes would swamp.
 func (l *link) isCut() bool {
-	if l.pulse.cut++; isLoopback(l.source) || !isUnacknowledged(l.socket.raw, l.mesh.timing.sweep/2) {
+	if isLoopback(l.source) {
+		return false
+	}
+	limitResendGap(l.socket.raw, &l.pulse.resendGap)
+	if l.pulse.cut++; !isUnacknowledged(l.socket.raw, l.mesh.timing.sweep/2) {
 		l.pulse.cut = 0
 	}
 	return l.pulse.cut > cutSweeps

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"harbor/internal/sockopt"
 )
 
 // These calls never sleep, since the socket does not block. They are made without telling the Go
@@ -33,6 +35,20 @@ func transfer(call, fd uintptr, data []byte) (int, error) {
 func isUnacknowledged(raw syscall.RawConn, span time.Duration) bool {
 	info := tcpInfo(raw)
 	return info != nil && (info.Retransmits > 0 || info.Probes > 0) && int64(info.Last_ack_recv) >= span.Milliseconds()
+}
+
+// limitResendGap keeps TCP from doubling its wait between tries past a second, or twice what the path needs. A link would
+// otherwise stay silent after a cut for as long again as that has lasted. gap is the limit that is in force.
+func limitResendGap(raw syscall.RawConn, gap *time.Duration) {
+	info := tcpInfo(raw)
+	if info == nil {
+		return
+	}
+	needed := time.Duration(info.Rtt+4*info.Rttvar) * time.Microsecond
+	if limit := (2 * needed).Truncate(time.Second) + time.Second; limit != *gap {
+		*gap = limit
+		_ = sockopt.Set(raw, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(limit.Milliseconds())) // Before Linux 6.15, carriers bridge the wait.
+	}
 }
 
 // isStalled does not wait for TCP to try again, which takes 200 ms more than a round trip.

@@ -10,6 +10,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+func TestTCPTriesACutLinkOnceASecond(t *testing.T) {
+	n, other := newNode(t), newNode(t)
+	n.want(other)
+	awaitLink(n, other)
+	far := &link{mesh: n.Mesh, socket: n.link(other.ID()).socket, source: netip.MustParsePrefix("192.0.2.1/32")}
+	far.isCut()
+	var gapMs int
+	var err error
+	require.NoError(t, far.socket.raw.Control(func(fd uintptr) { gapMs, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS) }))
+	if err != nil {
+		t.Skip("it needs Linux 6.15")
+	}
+	require.EqualValues(t, far.pulse.resendGap.Milliseconds(), gapMs)
+}
+
 func TestAPeerThatOnlyDoesNotReadIsNotCutOffAndOneThatHearsNothingIs(t *testing.T) {
 	const span = 100 * time.Millisecond
 	n, paused, deaf := newNode(t), newNode(t), newNode(t)

@@ -13,4 +13,6 @@ func writeNow(fd uintptr, from []byte) (int, error) { return syscall.Write(int(f
 
 func isUnacknowledged(syscall.RawConn, time.Duration) bool { return false }
 
-func isStalled(syscall.RawConn) bool { return true }
+func isStalled(syscall.RawConn) bool { return false }
+
+func limitResendGap(syscall.RawConn, *time.Duration) {}
