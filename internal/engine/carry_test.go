@@ -47,6 +47,7 @@ func TestALeaderBeyondACutKeepsItsTurnAndGetsTheTransactions(t *testing.T) {
 	for name, sever := range map[string]func(c *cluster, a, b *member){
 		"the links are dead but open": kill,
 		"the leader is not heard":     (*cluster).deafen,
+		"the leader does not hear":    func(c *cluster, a, b *member) { c.deafen(b, a) },
 		"the links have closed": func(c *cluster, a, b *member) {
 			// They were dead first, for long enough to be found out.
 			kill(c, a, b)

@@ -162,7 +162,7 @@ func TestOneWhoseCollectorsFailedAsksTheNextLeadersFromTheStart(t *testing.T) {
 	m := c.anyBut(c.leaderAt(height), c.leaderAt(height+1))
 	// The leaders are farther than any collector, and only they hear a quorum.
 	m.far = []int{c.leaderAt(height).index, c.leaderAt(height + 1).index}
-	c.loses = func(l letter, message *wire.Message) bool {
+	c.slow, c.loses = true, func(l letter, message *wire.Message) bool {
 		return l.to == m.index && (message.Vote != nil || !slices.Contains(m.far, l.from) && message.Certificate != nil)
 	}
 	c.reach(height)

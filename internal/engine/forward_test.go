@@ -147,6 +147,7 @@ func TestWhatAnOverdueBlockMayLackGoesToTheNextLeaderBeforeItIsFinal(t *testing.
 	leader, next := c.leaderAt(4), c.leaderAt(5)
 	entry, tx := c.anyBut(leader, next, c.leaderOf(1)), c.payments(1)
 	counts := entry.countForwards()
+	c.slow = true
 	c.alsoLose(func(_ letter, m *wire.Message) bool {
 		return m.Forward != nil || m.Vote != nil && m.Vote.Vote.Kind != chain.KindPrepare
 	})

@@ -44,7 +44,7 @@ type cluster struct {
 	loses  func(letter, *wire.Message) bool
 	origin func() (ledger.Rules, *chain.Genesis, *state.Tree)
 	salt   uint32
-	// stalled are the pairs whose last letter was lost. While slow is set there are none, as if readers were only late.
+	// stalled are the senders and receivers whose last letter was lost. While slow is set there are none, as if readers were only late.
 	stalled map[[2]int]bool
 	slow    bool
 	// checkpoint is given to the members that start from now on.
@@ -211,9 +211,7 @@ func (*member) Know([]chain.PublicKey)            {}
 
 func (m *member) Pause(id peer.ID, span time.Duration) { m.paused[id] = m.cluster.now + span }
 
-func (m *member) IsStalled(id peer.ID) bool { return m.cluster.stalled[pairOf(m.index, int(id[0]))] }
-
-func pairOf(a, b int) [2]int { return [2]int{min(a, b), max(a, b)} }
+func (m *member) IsStalled(id peer.ID) bool { return m.cluster.stalled[[2]int{m.index, int(id[0])}] }
 
 func (m *member) RoundTrip(id peer.ID) time.Duration {
 	if slices.Contains(m.far, int(id[0])) {
@@ -295,7 +293,7 @@ func (c *cluster) isLost(l letter) bool {
 	if c.stalled == nil {
 		c.stalled = map[[2]int]bool{}
 	}
-	c.stalled[pairOf(l.from, l.to)] = lost && !c.slow
+	c.stalled[[2]int{l.from, l.to}] = lost && !c.slow
 	return lost
 }
 

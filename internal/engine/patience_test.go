@@ -27,7 +27,7 @@ func afterSlowSkips(t *testing.T, validators, prompt int) *member {
 		c.pass(4 * time.Second)
 		c.skipTo(chain.Position{Height: 13, Round: round + 1})
 	}
-	c.loses = nil
+	c.loses, c.stalled = nil, nil
 	c.reach(13)
 	require.NotSame(t, m, c.comingLeader())
 	c.loses = loseAll
@@ -54,8 +54,7 @@ func TestASlowNetworkIsNotTakenForACut(t *testing.T) {
 	c := m.cluster
 	c.slow, c.stalled = true, nil
 	c.until(func() bool {
-		// The leader itself is asked, which tests the path to it.
-		require.Subset(t, []int{c.comingLeader().index}, m.receivers(func(message *wire.Message) bool { return message.Seek != nil }))
+		require.Empty(t, m.receivers(func(message *wire.Message) bool { return message.Seek != nil }))
 		return m.isCasting(chain.KindSkip)
 	})
 }

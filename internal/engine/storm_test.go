@@ -9,6 +9,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/engine/carry"
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/state"
@@ -106,22 +107,45 @@ func TestARoundEndsThoughItsCollectorsAreFaulty(t *testing.T) {
 	}
 }
 
-func TestALateLeaderOnASoundLinkSetsOffNoSearchAndNoQuestion(t *testing.T) {
+func TestALateLeaderOnASoundLinkIsSoughtOnceAndSetsOffNoQuestion(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 12)
 	c.reach(10)
-	leader := c.comingLeader()
+	leader, seeks := c.comingLeader(), map[int]map[wire.Seek]int{}
+	for _, m := range c.members {
+		seeks[m.index] = map[wire.Seek]int{}
+	}
 	c.slow, c.loses = true, func(l letter, message *wire.Message) bool {
 		require.Nil(t, message.Status)
-		require.True(t, message.Seek == nil || l.to == leader.index)
 		require.True(t, message.Vote == nil || len(message.Vote.Onward) == 0)
+		if seek := message.Seek; seek != nil {
+			seeks[l.from][*seek]++
+			require.LessOrEqual(t, seeks[l.from][*seek], carry.AskedAtOnce)
+		}
 		return true
 	}
 	c.pass(1400 * time.Millisecond)
 	require.True(t, c.anyBut(leader).CaughtUp())
 }
 
-func TestASilentLeaderIsSoughtAfterASkipThoughItsMachineAcknowledges(t *testing.T) {
+func TestAfterALeaderThatWasOnlyLateTheNextIsNotSought(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 12)
+	c.reach(10)
+	m, seeks := c.anyBut(c.leaderAt(12), c.leaderAt(13)), map[uint64]int{}
+	// From then on each leader is first heard a beat late.
+	c.slow, c.loses = true, func(l letter, message *wire.Message) bool {
+		if message.Seek != nil && l.from == m.index {
+			seeks[message.Seek.Height]++
+		}
+		part := message.Part
+		return message.Seek != nil || l.to == m.index && part != nil && part.Number == 0 && part.Height > 11
+	}
+	c.reach(13)
+	require.Equal(t, map[uint64]int{12: carry.AskedAtOnce}, seeks)
+}
+
+func TestAMuteLeaderKeepsItsTurnThoughItsMachineAcknowledges(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7)
 	c.reach(10)
@@ -130,7 +154,7 @@ func TestASilentLeaderIsSoughtAfterASkipThoughItsMachineAcknowledges(t *testing.
 	c.slow, c.loses = true, func(l letter, _ *wire.Message) bool {
 		return slices.Contains(mute, c.members[l.from]) && l.to != bridge.index
 	}
-	c.requireBlock(height, 1, nil)
+	c.requireBlock(height, 0, nil)
 }
 
 func TestASkipThatItsCertificateHasOvertakenIsNotAnswered(t *testing.T) {

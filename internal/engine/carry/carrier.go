@@ -98,8 +98,13 @@ func (c *Carrier) OnWord(word *wire.Brought, bytes int, holds func() bool, now t
 	return c.bring(h, to, now)
 }
 
+// reaches reports whether a rider's votes would get to a leader from here. The last round's may have had a seat that is gone.
+func (c *Carrier) reaches(leader int) bool {
+	return leader >= c.Peers.Members().Len() || !c.Peers.IsPathBroken(leader)
+}
+
 func (c *Carrier) bring(h *hearing, to []*peerset.Peer, now time.Duration) []outbox.Letter {
-	if len(to) == 0 || h.newest == nil || !h.holds() {
+	if len(to) == 0 || h.newest == nil || !c.reaches(h.leader) || !h.holds() {
 		return nil
 	}
 	class := outbox.Vote

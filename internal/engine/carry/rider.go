@@ -89,10 +89,20 @@ type search struct {
 	wanted  sign
 	waves   int
 	againAt time.Duration
-	// probed is what the leader itself has been asked for. The path to it is next looked at by checkAt, until it isBroken.
-	probed   sign
-	checkAt  time.Duration
-	isBroken bool
+	// isUnheard means that the path to the leader is broken. That is looked at again from checkAt.
+	isUnheard bool
+	checkAt   time.Duration
+	// isOverdue means that the leader owes a word, and wasLate that such a word has then come after all. followsLate is
+	// wasLate of the round before.
+	isOverdue, wasLate, followsLate bool
+}
+
+// relied is how much of the leader has come by a link that also works the other way.
+func (s *search) relied() sign {
+	if s.isUnheard {
+		return nothing
+	}
+	return s.direct
 }
 
 // Enter starts a round, and returns the letters that renew or end the rides.
@@ -107,7 +117,10 @@ func (r *Rider) Enter(position chain.Position, leader int, now time.Duration) (l
 	} else if position.Height == s.position.Height && max(s.direct, s.brought) == nothing {
 		r.silent = remember(r.silent, s.leaderKey)
 	}
-	*s = search{position: position, leader: leader, leaderKey: r.keyOf(leader), begunAt: now, asked: map[*peerset.Peer]sign{}}
+	*s = search{
+		position: position, leader: leader, leaderKey: r.keyOf(leader), begunAt: now, asked: map[*peerset.Peer]sign{},
+		followsLate: s.wasLate,
+	}
 	letters = r.leave(func(c *carrier) bool { return now >= c.neededUntil || !r.Peers.IsMember(c.Peer) })
 	if len(r.carriers) == 0 {
 		return letters
@@ -166,6 +179,7 @@ func (r *Rider) Doubt() {
 // Heard takes a part or the proposal from the leader's own link.
 func (r *Rider) Heard(word *wire.Brought) {
 	s := &r.search
+	s.wasLate = s.wasLate || s.isOverdue
 	s.direct, r.silent = max(s.direct, signOf(word)), forget(r.silent, s.leaderKey)
 }
 
@@ -186,8 +200,9 @@ func (r *Rider) carrierOf(p *peerset.Peer) *carrier {
 func (r *Rider) OnBrought(p *peerset.Peer, word *wire.Brought, now time.Duration) (changes bool, letters []outbox.Letter) {
 	s := &r.search
 	c, last, isDoubted := r.carrierOf(p), r.Toward(s.leader), r.isDoubted(p)
+	isFirst := s.via == nil
 	boards, isNewCut := c == nil, len(r.carriers) == 0 || s.wanted != nothing && r.Hears(s.leader)
-	if signOf(word) <= max(s.direct, s.trusted) || isDoubted && signOf(word) <= s.brought {
+	if signOf(word) <= max(s.relied(), s.trusted) || isDoubted && signOf(word) <= s.brought {
 		return false, nil
 	}
 	if !isDoubted {
@@ -202,7 +217,7 @@ func (r *Rider) OnBrought(p *peerset.Peer, word *wire.Brought, now time.Duration
 	}
 	s.via, s.brought, r.silent = c, max(s.brought, signOf(word)), forget(r.silent, s.leaderKey)
 	r.carriers = slices.Insert(slices.DeleteFunc(r.carriers, func(other *carrier) bool { return other == c }), 0, c)
-	if boards || isNewCut {
+	if boards || isNewCut || isFirst && s.wanted != nothing {
 		letters = append(letters, outbox.Control.Letter(r.Carriers(), r.ride()))
 	}
 	if len(r.carriers) > mostCarriers {
@@ -226,7 +241,7 @@ func (r *Rider) isDoubted(p *peerset.Peer) bool {
 
 // Via returns the carrier on which this validator relies for the round's leader, or nil.
 func (r *Rider) Via() *peerset.Peer {
-	if s := &r.search; s.via != nil && s.brought > s.direct {
+	if s := &r.search; s.via != nil && s.brought > s.relied() {
 		return s.via.Peer
 	}
 	return nil
@@ -242,7 +257,7 @@ func (r *Rider) Carriers() (all peerset.Audience) {
 
 // Hears reports whether there is a link to a seat and, during a ride, whether that is known to work.
 func (r *Rider) Hears(seat int) bool {
-	return seat == r.Peers.Self() || len(r.carriers) == 0 && len(r.Peers.At(seat)) > 0 || r.isOnThisSide(seat)
+	return seat == r.Peers.Self() || len(r.carriers) == 0 && len(r.Peers.At(seat)) > 0 || r.isOnThisSide(seat) && !r.Peers.IsPathBroken(seat)
 }
 
 // isOnThisSide reports whether a seat's link has spoken since the newest cut was found.

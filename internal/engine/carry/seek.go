@@ -7,6 +7,7 @@ import (
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
+	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
 )
 
@@ -18,28 +19,24 @@ type Expected struct {
 	Overtaken bool
 }
 
-// Seek asks a few more peers for the leader, if its word is overdue and the path to it is broken. A leader that is
-// merely late is late for everyone, and carriers would only add to the load that made it so.
+// Seek asks a few peers for the leader's word, if that is overdue or the path to the leader is broken.
 func (r *Rider) Seek(expected Expected, alarm *pace.Alarm) []outbox.Letter {
 	s, slack := &r.search, r.Pace.Patience()/4
-	wanted := r.overdue(expected, slack, alarm)
-	// The kernel can judge a path only by bytes that are on their way, so the leader itself is asked first.
-	var letters []outbox.Letter
-	if wanted > s.probed {
-		s.probed, letters = wanted, []outbox.Letter{r.question(r.Peers.ToSeat(s.leader), wanted)}
+	if s.isUnheard || alarm.Now >= s.checkAt {
+		s.isUnheard, s.checkAt = r.Peers.IsPathBroken(s.leader), alarm.Now+slack/2
 	}
-	if wanted == nothing || !r.isPathBroken(expected, slack, alarm) {
-		return letters
+	wanted := r.overdue(expected, slack, alarm)
+	if s.isOverdue = wanted != nothing; s.isUnheard && s.via == nil {
+		wanted = max(wanted, aPart)
 	}
 	if wanted > s.wanted {
 		s.wanted, s.waves, s.againAt = wanted, 0, 0
 	}
-	if !alarm.Reached(s.againAt) {
-		return letters
+	isCut := s.isUnheard || expected.Overtaken && s.direct == nothing
+	if wanted == nothing || !alarm.Reached(s.againAt) || !isCut && !r.suspects(alarm.Now) {
+		return nil
 	}
-	wave := r.Peers.Spread(AskedAtOnce, func(p *peerset.Peer) bool {
-		return p.Seat != s.leader && s.asked[p] < s.wanted && (s.waves > 0 || !r.isDoubted(p))
-	})
+	wave := r.nextWave()
 	for _, p := range wave {
 		s.asked[p] = s.wanted
 	}
@@ -48,11 +45,46 @@ func (r *Rider) Seek(expected Expected, alarm *pace.Alarm) []outbox.Letter {
 	s.waves++
 	alarm.Set(s.againAt)
 	r.Work.Seeks.Add(1)
-	return append(letters, r.question(peerset.To(wave...), wanted))
+	seek := &wire.Seek{Position: s.position, Proposal: wanted == theProposal}
+	return []outbox.Letter{outbox.Control.Letter(peerset.To(wave...), &wire.Message{Seek: seek})}
 }
 
-func (r *Rider) question(to peerset.Audience, wanted sign) outbox.Letter {
-	return outbox.Control.Letter(to, &wire.Message{Seek: &wire.Seek{Position: r.search.position, Proposal: wanted == theProposal}})
+// suspects reports whether to ask without evidence. The kernel needs longer to find a cut than a brisk round waits, and
+// never finds one that stops only the leader's data. But where leaders are merely late, questions add to the load that
+// makes them so. A faulty leader can be late on purpose, which ends the suspicion for one round after its own.
+func (r *Rider) suspects(now time.Duration) bool {
+	s := &r.search
+	isBrisk := r.Pace.Patience() < 2*pace.LongestTrip
+	followsTrouble := s.position.Round > 0 && s.direct == nothing || now < r.cutUntil
+	return !s.wasLate && !s.followsLate && (s.waves == 0 && isBrisk || followsTrouble)
+}
+
+// nextWave returns whom to ask for the leader now.
+func (r *Rider) nextWave() []*peerset.Peer {
+	s := &r.search
+	suits := func(p *peerset.Peer) bool {
+		return p.Seat != s.leader && s.asked[p] < s.wanted && (s.waves > 0 || !r.isDoubted(p))
+	}
+	// A neighbour would answer first, since it hears a distant leader as this validator does, and be as unheard itself.
+	if s.isUnheard && s.direct != nothing && s.waves == 0 && r.Peers.TripTo(s.leader) > peer.Nearby {
+		if far := Candidates(r.Peers, AskedAtOnce, func(p *peerset.Peer) bool { return suits(p) && r.Peers.Trip(p) > peer.Nearby }); len(far) > 0 {
+			return far
+		}
+	}
+	return Candidates(r.Peers, AskedAtOnce, suits)
+}
+
+// Candidates returns so many peers that suit and might carry, spread by distance. It passes over those whose path is
+// broken, but asks the kernel about all only if one of the first few is.
+func Candidates(peers *peerset.Set, count int, suits func(*peerset.Peer) bool) []*peerset.Peer {
+	isCut := func(p *peerset.Peer) bool { return peers.IsPathBroken(p.Seat) }
+	few := peers.Spread(count, suits)
+	if slices.ContainsFunc(few, isCut) {
+		if sound := peers.Spread(count, func(p *peerset.Peer) bool { return suits(p) && !isCut(p) }); len(sound) > 0 {
+			return sound
+		}
+	}
+	return few
 }
 
 // overdue returns what the leader owes by more than some slack.
@@ -73,31 +105,4 @@ func (r *Rider) overdue(expected Expected, slack time.Duration, alarm *pace.Alar
 		return aPart
 	}
 	return nothing
-}
-
-// isPathBroken looks for evidence in either direction. The kernel knows only of the way to the leader.
-func (r *Rider) isPathBroken(expected Expected, slack time.Duration, alarm *pace.Alarm) bool {
-	s := &r.search
-	s.isBroken = s.isBroken || r.isDeaf(expected, slack, alarm)
-	if !s.isBroken && alarm.Reached(s.checkAt) {
-		s.isBroken, s.checkAt = r.Peers.IsPathBroken(s.leader), alarm.Now+max(slack/2, (alarm.Now-expected.Proposal)/4)
-		alarm.Set(s.checkAt)
-	}
-	return s.isBroken
-}
-
-// isDeaf judges the way from the leader, which may fail while acknowledgements still pass, as when the leader's TCP waits
-// to try again after a cut. Nothing of the round may have come that way. Then it is enough that others hear the
-// leader, or that its silence follows other trouble: a skipped round, or a cut that was found lately.
-func (r *Rider) isDeaf(expected Expected, slack time.Duration, alarm *pace.Alarm) bool {
-	s := &r.search
-	switch {
-	case s.direct != nothing:
-		return false
-	case expected.Overtaken || s.brought != nothing:
-		return true
-	default:
-		followsTrouble := s.position.Round > 0 || r.SeesCut(alarm.Now) || !r.Peers.IsPresent(s.leader)
-		return followsTrouble && r.overdue(expected, 2*slack, alarm) != nothing
-	}
 }

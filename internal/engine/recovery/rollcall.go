@@ -6,6 +6,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/consensus"
+	"harbor/internal/engine/carry"
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
@@ -126,7 +127,7 @@ func (r *Recovery) handOn(h *height.Height, call *carriedCall) {
 		return
 	}
 	onward := append([]chain.PublicKey{h.Member(h.Self).Key}, beyond[:min(len(beyond), wire.MaxOnward-1)]...)
-	for _, second := range r.Peers.Reachable(1, func(p *peerset.Peer) bool { return p != call.caller }) {
+	for _, second := range carry.Candidates(r.Peers, 1, func(p *peerset.Peer) bool { return p != call.caller }) {
 		call.second, call.beyond = second, beyond
 		r.Out.Send(outbox.Control, peerset.To(second), &wire.Message{Call: &wire.Call{Nonce: call.nonce, Onward: onward}})
 	}

@@ -113,7 +113,7 @@ func (r *Router) CarrySkip(h *height.Height) {
 	isReached := func(seat int) bool { return !r.Peers.IsPathBroken(seat) }
 	if beyond := slices.DeleteFunc(h.ComingLeaders(), isReached); len(beyond) > 0 {
 		vote, _ := h.Tally.Vote(h.Skip(), h.Self)
-		few := r.Peers.Spread(carry.AskedAtOnce, func(p *peerset.Peer) bool { return !slices.Contains(beyond, p.Seat) })
+		few := carry.Candidates(r.Peers, carry.AskedAtOnce, func(p *peerset.Peer) bool { return !slices.Contains(beyond, p.Seat) })
 		r.sendOnward(h, peerset.To(few...), &wire.Vote{Vote: vote}, beyond)
 	}
 }
