@@ -53,7 +53,7 @@ func (p *program) root() *cobra.Command {
 	}
 	root.AddCommand(p.userCommands()...)
 	root.AddCommand(
-		p.keysCommand(), p.devnetCommand(), p.networkCommand(), p.nodeCommand(), p.relayCommand(), p.versionCommand(),
+		p.keysCommand(), p.devnetCommand(), p.networkCommand(), p.nodeCommand(), p.signerCommand(), p.relayCommand(), p.versionCommand(),
 		console.Group("validator", "Look at validators, or run one", slices.Concat(p.validatorUserCommands(), p.validatorHostCommands())...),
 	)
 	return root

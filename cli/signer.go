@@ -181,9 +181,9 @@ func (p *program) runSigner(ctx context.Context, listen, metrics string) error {
 	if err != nil {
 		return err
 	}
-	if listen, metrics = cmp.Or(listen, s.Listen), cmp.Or(metrics, s.Metrics); listen != s.Listen || metrics != s.Metrics {
-		s.Listen, s.Metrics = listen, metrics
-		if err := s.Save(s.Home); err != nil {
+	if cmp.Or(listen, s.Listen) != s.Listen || cmp.Or(metrics, s.Metrics) != s.Metrics {
+		keepFlags := func(c *signerhost.Config) { c.Listen, c.Metrics = cmp.Or(listen, c.Listen), cmp.Or(metrics, c.Metrics) }
+		if err := signerhost.EditConfig(s.Home, keepFlags); err != nil {
 			return err
 		}
 	}

@@ -33,8 +33,7 @@ func (p *program) signerAllowCommand() *cobra.Command {
 			if err := host.ID.UnmarshalText([]byte(args[1])); err != nil {
 				return fmt.Errorf("%.80q is no host's ID; `harbor validator use-signer` prints that", args[1])
 			}
-			s.Hosts[args[0]] = host
-			if err := s.Save(s.Home); err != nil {
+			if err := signerhost.EditConfig(s.Home, func(c *signerhost.Config) { c.Hosts[args[0]] = host }); err != nil {
 				return err
 			}
 			return p.Printf(host, "The host %s may sign on %s.", args[0], allowedLedgers(host))
@@ -62,8 +61,7 @@ func (p *program) signerDenyCommand() *cobra.Command {
 			if _, isAllowed := s.Hosts[args[0]]; !isAllowed {
 				return fmt.Errorf("there is no host %.40q in %s", args[0], signerhost.ConfigPath(s.Home))
 			}
-			delete(s.Hosts, args[0])
-			if err := s.Save(s.Home); err != nil {
+			if err := signerhost.EditConfig(s.Home, func(c *signerhost.Config) { delete(c.Hosts, args[0]) }); err != nil {
 				return err
 			}
 			return p.Printf(map[string]string{"denied": args[0]}, "The host %s may no longer use this signer.", args[0])

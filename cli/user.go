@@ -20,6 +20,6 @@ func (p *program) userCommands() []*cobra.Command {
 		p.statusCommand(), p.payCommand(), p.balanceCommand(), p.transferCommand(), p.txCommand(), p.queryCommand(),
 		p.eventsCommand(), p.historyCommand(), p.receiptCommand(), p.itemCommand(), p.loanCommand(),
 		p.appCommand(), p.sponsorCommand(), p.assetCommand(),
-		p.stakeCommand(), p.consumerCommand(), p.settingsCommand(), p.evidenceCommand(), p.signerCommand(),
+		p.stakeCommand(), p.consumerCommand(), p.settingsCommand(), p.evidenceCommand(),
 	}
 }

@@ -13,13 +13,15 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/home"
 	"harbor/internal/host/signed"
+	"harbor/internal/host/signerhost"
 	"harbor/internal/host/supervisor"
 )
 
 // records are what a validator has signed, in its own home or in its remote signer's.
 type records struct {
 	home.Home
-	of func(*chain.Genesis) (signed.Ledger, error)
+	known func() ([]*chain.Genesis, error)
+	of    func(*chain.Genesis) (signed.Ledger, error)
 	// alone runs a change while no signer has the record open.
 	alone func(context.Context, signed.Ledger, func(signed.Ledger) error) error
 }
@@ -35,7 +37,7 @@ func (p *program) validatorsRecords(name string) (*records, error) {
 	if h.Signer != "" {
 		return nil, errors.New("this validator's records are with its remote signer; there, use `harbor signer moved` or `harbor signer abandon`")
 	}
-	return &records{h.Home, func(genesis *chain.Genesis) (signed.Ledger, error) { return h.Signed(h.Home, genesis), nil }, h.changeRecord}, nil
+	return &records{h.Home, h.Ledgers, func(genesis *chain.Genesis) (signed.Ledger, error) { return h.Signed(h.Home, genesis), nil }, h.changeRecord}, nil
 }
 
 func (p *program) signersRecords(name string) (*records, error) {
@@ -47,7 +49,8 @@ func (p *program) signersRecords(name string) (*records, error) {
 		return nil, err
 	}
 	return &records{
-		Home: s.Home, of: func(genesis *chain.Genesis) (signed.Ledger, error) { return signed.Apart(s.Home, genesis) },
+		Home: s.Home, known: func() ([]*chain.Genesis, error) { return signerhost.Recorded(s.Home) },
+		of: func(genesis *chain.Genesis) (signed.Ledger, error) { return signed.Apart(s.Home, genesis) },
 		alone: func(_ context.Context, record signed.Ledger, change func(signed.Ledger) error) error {
 			return change(record)
 		},
@@ -110,7 +113,7 @@ If only the block that is being voted on is gone, "harbor ` + group + ` abandon"
 }
 
 func (r *records) copiedLedgers() ([]*chain.Genesis, error) {
-	known, err := r.Ledgers()
+	known, err := r.known()
 	return slices.DeleteFunc(known, func(genesis *chain.Genesis) bool {
 		record, err := r.of(genesis)
 		return err == nil && !record.IsCopy()
@@ -119,7 +122,7 @@ func (r *records) copiedLedgers() ([]*chain.Genesis, error) {
 
 // namedLedgers takes a name for the newest ledger that has had it.
 func (r *records) namedLedgers(names []string) (chosen []*chain.Genesis, _ error) {
-	known, err := r.Ledgers()
+	known, err := r.known()
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.ledger }}: the node lacks the signing key that is published under its validator's name."
-          action: "Restore that key, or run `harbor validator rotate-key`, before the downtime penalty comes."
+          action: "Restore that key before the downtime penalty comes. If it is lost for good, run `harbor validator rotate-key --force`."
 
       - alert: HarborClockDrifting
         expr: harbor_clock_lead_seconds and harbor_wrong_clock == 1 unless harbor_retired == 1
@@ -36,7 +36,7 @@ groups:
       - alert: HarborWrongClock
         expr: >-
           harbor_clock_lead_seconds and harbor_wrong_clock == 1 and harbor_in_set == 1 and harbor_signing == 0
-          unless harbor_retired == 1
+          unless harbor_retired == 1 unless harbor_standing_by == 1
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.ledger }}: this host's clock is {{ $value }} s off, and the validator does not take part."
@@ -105,17 +105,25 @@ groups:
       - alert: HarborNotSigning
         expr: >-
           harbor_in_set == 1 and harbor_signing == 0 and harbor_halted == 0 and harbor_handler_stuck == 0
-          unless harbor_retired == 1
+          unless harbor_retired == 1 unless harbor_standing_by == 1 unless harbor_signer_unreachable == 1
         for: 5m
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.ledger }}: the node is in the set, and does not vote."
           action: "It signs once it has caught up and heard from a quorum. Check its peers."
 
+      - alert: HarborSignerUnreachable
+        expr: harbor_signer_unreachable == 1 unless harbor_retired == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.ledger }}: this host cannot use its remote signer, so it can neither sign nor take over."
+          action: "`harbor validator status` gives the cause."
+
       - alert: HarborNodeProblem
         expr: >-
           harbor_problem == 1 and harbor_wrong_key == 0 and harbor_wrong_clock == 0 and harbor_handler_stuck == 0
-          unless harbor_retired == 1
+          unless harbor_retired == 1 unless harbor_signer_unreachable == 1
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.ledger }}: the node reports a problem, such as its key running on two hosts."

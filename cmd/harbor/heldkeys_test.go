@@ -64,7 +64,7 @@ func TestAKeyPreparedBesideAWrongOneIsWrittenBack(t *testing.T) {
 		})
 	}
 	awaitWrongKey()
-	s.run("harbor validator rotate-key v1 --prepare")
+	s.run("harbor validator rotate-key v1 --prepare --force")
 	awaitWrongKey()
 	prepared := readText(second)
 	require.NotEmpty(t, prepared)

@@ -52,12 +52,12 @@ func TestALostKeyIsNotReplacedWhileALedgerWaitsForIt(t *testing.T) {
 	spare.run("harbor network join " + filepath.Join(north.dir, "network.json"))
 	operator := ask[provider.Founder](north, "harbor validator record").Operator
 	spare.run(fmt.Sprint("harbor validator init north --address 127.0.0.1:1000 --api 127.0.0.1:1100 --operator ", operator))
-	spare.refused("harbor validator rotate-key --prepare", "provider is not seen to make blocks")
+	spare.refused("harbor validator rotate-key --prepare", "the published key")
 	require.NoFileExists(t, spare.home.Path("signing", "2.key"))
 	record := filepath.Join(north.dir, "spare.json")
 	require.NoError(t, os.WriteFile(record, []byte(spare.run("harbor validator record")), 0o600))
 	signing := north.start("harbor validator rotate-key --sign-only --record " + record)
-	north.refused("harbor validator rotate-key --record "+record, "provider is not seen to make blocks")
+	north.refused("harbor validator rotate-key --record "+record, "the published key")
 	require.True(t, signing.saysBeforeItEnds(t, "the record does not show"))
 	spare.run("harbor validator rotate-key --prepare --force")
 	require.FileExists(t, spare.home.Path("signing", "2.key"))
@@ -65,7 +65,7 @@ func TestALostKeyIsNotReplacedWhileALedgerWaitsForIt(t *testing.T) {
 	// The old host has stopped, and so has the ledger.
 	require.NoError(t, running.stop(syscall.SIGTERM))
 	flipKey(t, north.home.Path("signing", "1.key"))
-	north.refused("harbor validator rotate-key --prepare", "provider is not seen to make blocks")
+	north.refused("harbor validator rotate-key --prepare", "the published key")
 	require.NoFileExists(t, north.home.Path("signing", "2.key"))
 	north.run("harbor validator rotate-key --prepare --force")
 	require.FileExists(t, north.home.Path("signing", "2.key"))

@@ -205,8 +205,8 @@ func TestAnEncryptedOperatorApprovesByItselfAndNoNodeSeesThePassphrase(t *testin
 	s.run("harbor balance north --ledger mint")
 }
 
-// These are the steps of "Fail over from a dead host", and the new host has a private API and no inbound port.
-func TestAValidatorFailsOverWithOnlyItsOperatorsKey(t *testing.T) {
+// These are the steps of "If the signing key is lost", and the new host has a private API and no inbound port.
+func TestAValidatorReplacesALostSigningKeyWithOnlyItsOperatorsKey(t *testing.T) {
 	hosts := found(t, "north", "south", "east", "west")
 	var running []*background
 	for _, s := range hosts {
@@ -228,7 +228,8 @@ func TestAValidatorFailsOverWithOnlyItsOperatorsKey(t *testing.T) {
 	require.NoError(t, err)
 	config.PeerListen, config.APIListen = free[1].Peer, free[1].API
 	require.NoError(t, config.Save(spare.home))
-	spare.run("harbor validator rotate-key")
+	spare.refused("harbor validator rotate-key", "lacks the published key")
+	spare.run("harbor validator rotate-key --force")
 	spare.run("harbor validator update")
 	spare.start("harbor validator run")
 	spare.run("harbor validator status --wait " + patience.String())

@@ -21,7 +21,7 @@ func TestALostKeyIsNotReplacedWhileARetiringLedgerWaitsForIt(t *testing.T) {
 	s.run("harbor network export " + network)
 	spare.run("harbor network join " + network)
 	spare.run("harbor validator init v1 --address 127.0.0.1:1000 --api 127.0.0.1:1100")
-	spare.refused("harbor validator rotate-key --prepare", "quill is not seen to make blocks")
+	spare.refused("harbor validator rotate-key --prepare", "lacks the published key")
 }
 
 func TestASecondRotationBehindACutRaisesNoAlarmOverTheFirstKey(t *testing.T) {

@@ -190,7 +190,7 @@ func TestAValidatorThatLostItsSigningKeyGetsAnother(t *testing.T) {
 	eventually(t, "the node says what it lacks", func() bool {
 		return strings.Contains(readText(devnet.LogPath(s.home, "v1")), "WRONG SIGNING KEY")
 	})
-	rotated := ask[struct{ Height uint64 }](s, "harbor validator rotate-key v1").Height
+	rotated := ask[struct{ Height uint64 }](s, "harbor validator rotate-key v1 --force").Height
 	// Until Quill takes up the new key, v1 is the one fault that it can bear.
 	eventually(t, "quill takes up the new key", func() bool { return s.report("v1", 1).ProviderHeight >= rotated })
 	s.run("harbor validator hold v0")

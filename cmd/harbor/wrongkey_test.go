@@ -49,7 +49,7 @@ func TestAValidatorWithTheWrongSigningKeyIsToldEverywhere(t *testing.T) {
 	warning := regexp.MustCompile(`DOWNTIME PENALTY AHEAD.*ledger=quill`)
 	eventually(t, "the log warns", func() bool { return warning.MatchString(readText(devnet.LogPath(s.home, "v1"))) })
 
-	s.run("harbor validator rotate-key v1")
+	s.run("harbor validator rotate-key v1 --force")
 	eventually(t, "it signs again", func() bool {
 		_, err := s.try("harbor validator status v1 --wait " + patience.String())
 		return err == nil

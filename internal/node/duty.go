@@ -46,7 +46,7 @@ func (s service) judge(status *server.Status) {
 		view.Height = head.LastFull().Turn
 		status.Window = attendance.WindowOf(view, name)
 		if key, needed := neededKey(head, view, name); needed {
-			s.judgeKey(status, key, "or run `harbor validator rotate-key`")
+			s.judgeKey(status, key, "or, if it is lost for good, run `harbor validator rotate-key --force`")
 		}
 	})
 	if err != nil {

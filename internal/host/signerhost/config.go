@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"os"
+
+	"golang.org/x/sys/unix"
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
@@ -75,6 +78,24 @@ func (c *Config) Check() error {
 
 // Save checks the configuration and writes it to a home.
 func (c *Config) Save(h home.Home) error { return home.WriteTOML(ConfigPath(h), c) }
+
+// EditConfig changes a home's configuration. Commands that do so at once take turns, so that none undoes another's denial.
+func EditConfig(h home.Home, edit func(*Config)) (err error) {
+	folder, err := os.Open(h.Path())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, folder.Close()) }()
+	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX); err != nil {
+		return err
+	}
+	config, err := LoadConfig(h)
+	if err != nil {
+		return err
+	}
+	edit(config)
+	return config.Save(h)
+}
 
 // nameOf returns nothing for a host that is not allowed.
 func (c *Config) nameOf(id chain.PublicKey) string {

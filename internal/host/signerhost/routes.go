@@ -107,10 +107,7 @@ func (s *server) serveShifts(w http.ResponseWriter, r *http.Request, c caller) e
 		return err
 	}
 	defer s.ledgers.leave(genesis.Ledger)
-	// A host sends no frame before this answer, so none is left in the server's buffer.
-	w.Header().Set("Connection", "Upgrade")
-	w.Header().Set("Upgrade", remotesigner.Upgrade)
-	w.WriteHeader(http.StatusSwitchingProtocols)
+	// The answer comes only after this. Until now the HTTP server reads too, and would swallow a byte of the first frame.
 	conn, _, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return err
@@ -121,6 +118,9 @@ func (s *server) serveShifts(w http.ResponseWriter, r *http.Request, c caller) e
 	line := hostLine{Place: sitting.Join(c.name, offer.Standby), sitting: sitting, conn: conn, permit: permit}
 	defer line.Leave()
 	line.keepAlive()
+	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+remotesigner.Upgrade+"\r\n\r\n"); err != nil {
+		return conn.Close()
+	}
 	log := s.Log.With("ledger", genesis.Name, "host", c.name)
 	log.Info("a host has connected", "standby", offer.Standby, "address", c.address)
 	if err := signerconn.ServeShifts(conn, line); err != nil {

@@ -1,12 +1,14 @@
 package signerhost
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"harbor/chain"
 	"harbor/internal/host/home"
@@ -45,4 +47,20 @@ func Import(h home.Home, folder string, keys []chain.PrivateKey, passphrase stri
 		return false, nil
 	}
 	return true, errors.Join(os.CopyFS(h.Path("signed"), os.DirFS(records)), os.Chmod(h.Path("signed"), 0o700))
+}
+
+// Recorded returns the ledgers that have a record, in order of id. Of one that was imported, only the id may be known yet.
+func Recorded(h home.Home) (ledgers []*chain.Genesis, _ error) {
+	entries, err := os.ReadDir(h.Path("signed"))
+	for _, entry := range entries {
+		if id, bad := strconv.ParseUint(entry.Name(), 10, 32); bad == nil {
+			genesis, unknown := h.Genesis(chain.LedgerID(id))
+			if unknown != nil {
+				genesis = &chain.Genesis{Domain: chain.Domain{Ledger: chain.LedgerID(id)}, Name: "ledger " + entry.Name()}
+			}
+			ledgers = append(ledgers, genesis)
+		}
+	}
+	slices.SortFunc(ledgers, func(a, b *chain.Genesis) int { return cmp.Compare(a.Ledger, b.Ledger) })
+	return ledgers, err
 }

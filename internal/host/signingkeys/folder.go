@@ -89,7 +89,7 @@ func readNewest(folder string, open Opener) ([]numbered, error) {
 		}
 	}
 	if len(keys) == 0 {
-		return nil, fmt.Errorf("there is no signing key in %s%s; restore it, or, if every ledger makes blocks without this validator, make another with `harbor validator rotate-key`: %w", folder, damage, fs.ErrNotExist)
+		return nil, fmt.Errorf("there is no signing key in %s%s; restore it, or, if it is lost for good, make another with `harbor validator rotate-key --force`: %w", folder, damage, fs.ErrNotExist)
 	}
 	return keys, nil
 }

@@ -34,9 +34,10 @@ type Host struct {
 type wait struct {
 	all int
 	// These count only the latest beats in a row: at which the holder had said nothing new, was out of touch while this
-	// host was not, lacked the block at mark, and was no further than this host.
+	// host was not, lacked the block at mark, and was at most a beat and a block ahead of this host.
 	unheard, inTouchAlone, ahead, level int
-	mark                                uint64
+	// heldBefore is the holder's height at this host's last beat.
+	mark, heldBefore uint64
 }
 
 // A Roster decides which host is on shift on one ledger.
@@ -122,7 +123,8 @@ func (r *Roster) judgeHolder(rival *Host) (reason string) {
 	w.unheard++
 	countIf(&w.ahead, r.holder.heardOf < w.mark)
 	countIf(&w.inTouchAlone, own.InTouch && !held.InTouch && own.Height >= held.Height)
-	countIf(&w.level, own.InTouch && own.Height+1 >= held.Height)
+	countIf(&w.level, own.InTouch && own.Height+1 >= w.heldBefore)
+	w.heldBefore = held.Height
 
 	switch isJudged := r.isSettled || w.all > settling; {
 	case w.unheard > patience:

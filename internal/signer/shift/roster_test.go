@@ -121,3 +121,13 @@ func TestAVacancyGoesToAHostThatHasCaughtUp(t *testing.T) {
 	require.Len(t, p.run(1000, wiped, p.level), 1)
 	require.NotZero(t, p.standby.Shift)
 }
+
+func TestAPrimaryGetsItsShiftBackWhereSeveralBlocksComeBetweenTwoBeats(t *testing.T) {
+	p := newPair(t)
+	behindBy := func(blocks int) conduct {
+		return func() *Beat { return &Beat{Height: uint64(5*p.beats - blocks), InTouch: true} }
+	}
+	require.Equal(t, []string{"a has gone silent"}, p.run(100, silent, behindBy(0)))
+	require.Empty(t, p.run(1000, behindBy(20), behindBy(0)))
+	require.Equal(t, []string{"the primary is back"}, p.run(1000, behindBy(3), behindBy(0)))
+}
