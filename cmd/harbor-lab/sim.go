@@ -27,9 +27,9 @@ type simReport struct {
 
 func (l lab) simCommand() *cobra.Command {
 	var (
-		report        simReport
-		runs, workers int
-		trace         bool
+		report          simReport
+		runs, workers   int
+		trace, standbys bool
 	)
 	command := &cobra.Command{
 		Use:   "sim",
@@ -48,11 +48,15 @@ func (l lab) simCommand() *cobra.Command {
 			// A run keeps a few megabytes and throws away hundreds.
 			debug.SetGCPercent(800)
 			started := time.Now()
+			run, again := sim.Run, "--trace"
+			if standbys {
+				run, again = sim.RunStandbys, "--standbys --trace"
+			}
 			if trace {
-				outcome := sim.Run(report.Seed, l.Err)
+				outcome := run(report.Seed, l.Err)
 				report.Counts, report.Violation = outcome.Counts, outcome.Violation
 			} else {
-				report.Counts, report.Violation = sim.RunMany(command.Context(), report.Seed, runs, workers, func(done sim.Counts) {
+				report.Counts, report.Violation = sim.RunManyWith(command.Context(), run, report.Seed, runs, workers, func(done sim.Counts) {
 					if done.Runs%500 == 0 {
 						l.Progress("%d of %d runs", done.Runs, runs)
 					}
@@ -61,7 +65,7 @@ func (l lab) simCommand() *cobra.Command {
 			report.Seconds = time.Since(started).Round(time.Millisecond).Seconds()
 			err := command.Context().Err()
 			if v := report.Violation; v != nil {
-				err = fmt.Errorf("%w; see it again with --seed %d --trace", v, v.Seed)
+				err = fmt.Errorf("%w; see it again with --seed %d %s", v, v.Seed, again)
 			}
 			return cmp.Or(l.Print(report, report.describe), err)
 		},
@@ -69,6 +73,7 @@ func (l lab) simCommand() *cobra.Command {
 	command.Flags().IntVar(&runs, "runs", 100, "how many seeds to run")
 	command.Flags().IntVar(&workers, "workers", runtime.GOMAXPROCS(0), "how many to run at a time")
 	command.Flags().BoolVar(&trace, "trace", false, "run one seed, and write each fault, block and log line to standard error")
+	command.Flags().BoolVar(&standbys, "standbys", false, "give each honest validator a remote signer and a standby host")
 	seedFlag(command, &report.Seed)
 	command.AddCommand(l.simExamCommand())
 	return command

@@ -44,7 +44,7 @@ func (e *Engine) Status() Status {
 	status := Status{
 		Height: head.Height, Time: head.Time, Round: h.Round.Round, NetworkHeight: e.NetworkHeight(),
 		CaughtUp: e.CaughtUp(), Halted: e.CaughtUp() && e.env.IsHalted(head), Signing: !e.stopped() && e.seat.IsSigning(h),
-		Peers: len(e.env.Peers.All()), PoolTxs: e.clients.Len(), PoolBytes: e.clients.Bytes(), Problem: e.seat.Twin(),
+		Peers: len(e.env.Peers.All()), PoolTxs: e.clients.Len(), PoolBytes: e.clients.Bytes(), Problem: e.seat.TwinProblem(),
 	}
 	status.Stalled, status.Stranded, status.Absent = !status.Halted && e.standing.IsStalled(h), e.Stranded(), e.standing.Absent(h, e.tallies)
 	if h.Self >= 0 {
@@ -64,7 +64,7 @@ func (e *Engine) Status() Status {
 		status.Problem = "the newest block is stamped " + head.Time.String() + ", ahead of most validators' clocks, and the ledger waits until they reach that; " +
 			"if they have been set back by mistake, set them right"
 	}
-	if e.stopped() {
+	if e.stopped() && !e.isEndingShift() {
 		status.Problem = e.err.Error()
 	}
 	return status

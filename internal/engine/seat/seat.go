@@ -20,6 +20,7 @@ import (
 	"harbor/internal/engine/pen"
 	"harbor/internal/signer"
 	"harbor/internal/storage/blockstore"
+	"time"
 )
 
 // A Seat is one node's place among the validators. A follower has one too, which is never seated.
@@ -36,7 +37,8 @@ type Seat struct {
 	// TakesShifts means that other hosts may share the signer.
 	TakesShifts bool
 
-	twin string
+	twin       string
+	twinSeenAt time.Duration
 }
 
 // IsFollower reports whether the node has no key at all.

@@ -2,6 +2,7 @@ package seat
 
 import (
 	"slices"
+	"time"
 
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/peerset"
@@ -9,6 +10,15 @@ import (
 
 // Twin says how the node learnt that another process uses its key, or is empty.
 func (s *Seat) Twin() string { return s.twin }
+
+// TwinProblem is Twin, unless the other process may be a successor that a shared signer has yet to tell of.
+func (s *Seat) TwinProblem() string {
+	const toldWithin = 5 * time.Second
+	if s.TakesShifts && s.Uptime() < s.twinSeenAt+toldWithin {
+		return ""
+	}
+	return s.twin
+}
 
 // LookForTwin looks for a linked process with the key of this node's seat. A key that was rotated away may
 // be a thief's, so it counts only where this node may sign with it, and not at the old heights that it passes.
@@ -29,6 +39,10 @@ func (s *Seat) SawTwin(how string) {
 	if s.twin == "" {
 		s.twin = "another process uses this validator's key (" + how + "); this one has stopped signing: " +
 			"stop the other, then restart this one"
-		s.Log.Error(s.twin)
+		if s.twinSeenAt = s.Uptime(); s.TakesShifts {
+			s.Log.Warn("another host seems to have taken over, so this one has stopped signing", "sign", how)
+		} else {
+			s.Log.Error(s.twin)
+		}
 	}
 }

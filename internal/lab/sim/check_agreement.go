@@ -102,7 +102,7 @@ func (w *world) see(c *chronicle, vote chain.Vote) {
 	if voted {
 		w.violate(promiseOneVote, "%v signed a %v for %v and for %v at %v of %v", signer, vote.Kind, earlier, vote.Block, vote.Position, c)
 	}
-	signer.nodes[c.genesis.Ledger].votedAt = w.now
+	signer.nodes[c.genesis.Ledger].lastToSign().votedAt = w.now
 	c.ballots.bySeat[place] = vote.Block
 	c.ballots.byStatement[vote.Statement] = append(c.ballots.byStatement[vote.Statement], vote)
 	if vote.Kind == chain.KindCommit && isQuorum(w.withCheats(c, vote.Statement), set) {
@@ -178,7 +178,7 @@ func (p *process) checkSaved() {
 // hears no quorum.
 func (p *process) checkCaughtUp() {
 	c, next := p.ledger, p.engine.Head().Height+1
-	if p.validator != nil && next < p.finalAtStart && c.signersOf(next).Hash() == c.signersOf(next+1).Hash() {
+	if p.validator != nil && !p.standsBy() && next < p.finalAtStart && c.signersOf(next).Hash() == c.signersOf(next+1).Hash() {
 		p.world.violate(promiseFresh, "%v answers from block %d, though block %d was final before it started", p, next-1, p.finalAtStart)
 	}
 }

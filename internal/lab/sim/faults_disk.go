@@ -132,7 +132,7 @@ func (n *node) becomesFaulty(heights uint64) bool {
 	if n.validator != nil {
 		var faulty []int
 		for _, v := range n.world.validators {
-			if v == n.validator || v.cheat != nil || slices.Contains(c.recovering, v.nodes[c.genesis.Ledger]) {
+			if v == n.validator || v.cheat != nil || slices.ContainsFunc(c.recovering, func(other *node) bool { return other.validator == v }) {
 				faulty = append(faulty, v.index)
 			}
 		}

@@ -38,8 +38,8 @@ type validator struct {
 	index int
 	name  string
 	keys  []chain.PrivateKey
-	// nodes is indexed by ledger id.
-	nodes []*node
+	// nodes is indexed by ledger id, and so is standbys if it has any.
+	nodes, standbys []*node
 	// cheat is nil for an honest validator.
 	cheat  cheat
 	forges bool
@@ -91,6 +91,8 @@ func (w *world) found() {
 	for _, v := range w.validators {
 		if v.adversary != "" {
 			w.corrupt(v)
+		} else if w.plan.standbys {
+			w.addStandby(v)
 		}
 	}
 }

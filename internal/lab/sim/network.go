@@ -99,8 +99,8 @@ func (p *process) dial() {
 	for _, target := range p.targets {
 		for _, other := range p.ledger.nodes {
 			// A link to a process that has died serves its target until it is found out.
-			if other.address == target.Address && other != p.node && p.process == p && p.isAwake() && other.isAwake() &&
-				!slices.ContainsFunc(p.ends, func(e *end) bool { return e.far.owner.address == target.Address }) &&
+			if other.address == target.Address && other != p.node && p.process == p && p.isAwake() && other.isAwake() && !other.process.standsBy() &&
+				!slices.ContainsFunc(p.ends, func(e *end) bool { return e.far.owner.address == target.Address && !e.far.owner.standsBy() }) &&
 				other.process.endTo(p.id) == nil && !mesh.isCut(p.node, other) && !mesh.isCut(other, p.node) && p.connects(other) {
 				link(p, other.process)
 			}
@@ -112,8 +112,8 @@ func link(a, b *process) {
 	here, there := &end{owner: a, linkedAt: a.world.now}, &end{owner: b, linkedAt: a.world.now}
 	here.far, there.far = there, here
 	a.ends, b.ends = append(a.ends, here), append(b.ends, there)
-	a.call(func() { a.engine.Linked(b.id, b.publicKeys()) })
-	b.call(func() { b.engine.Linked(a.id, a.publicKeys()) })
+	a.call(func() { a.onLinked(b) })
+	b.call(func() { b.onLinked(a) })
 }
 
 // close ends the link at this end. The far end learns of it later.

@@ -16,6 +16,7 @@ import (
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/signer"
+	"harbor/internal/signer/shift"
 	"harbor/internal/storage/disk/memdisk"
 )
 
@@ -53,6 +54,9 @@ type node struct {
 	// apart, if set, is a disk for the signer's record alone. signer is that of the newest process.
 	apart  *memdisk.Disk
 	signer *signer.Signer
+	// remote is set if it shares its signer with another node, and heir between two of its shifts.
+	remote *remoteSigner
+	heir   *signerLine
 
 	// saved is the highest block for which the present disk could have given a receipt.
 	saved uint64
@@ -98,6 +102,10 @@ type process struct {
 	redialAt map[*node]time.Duration
 	// lastDealt is the newest large part that it has sent.
 	lastDealt *wire.BlockPart
+	// These are for a node with a remote signer. jobs counts those under way.
+	line  *signerLine
+	shift shift.Number
+	jobs  int
 }
 
 func (n *node) String() string { return n.name }
@@ -143,7 +151,9 @@ func (n *node) start() {
 	}
 	w.note("%v starts", n)
 	n.checkGrounds()
-	if n.validator != nil {
+	if n.remote != nil {
+		p.useRemoteSigner(&config)
+	} else if n.validator != nil {
 		n.signer = must(n.openSigner(watchedDisk{n.recordDisk(), p}))
 		if config.Signer = n.signer; n.signer.Status().Copied {
 			w.reach("record found to be a copy")
@@ -215,7 +225,9 @@ func (p *process) runBacklog() {
 				p.runBacklog()
 			})
 		}
-		if err := p.engine.Err(); err != nil {
+		if err := p.engine.Err(); errors.Is(err, shift.ErrOver) {
+			p.handOver()
+		} else if err != nil {
 			p.onStop(err)
 		} else if !p.answers && p.engine.CaughtUp() {
 			p.answers = true

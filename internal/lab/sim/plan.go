@@ -23,6 +23,8 @@ type plan struct {
 	settings     chain.Settings
 	validators   []validatorPlan
 	consumers    int
+	// standbys gives each honest validator a remote signer and a second host.
+	standbys bool
 	// follower adds a node without a key to the last ledger.
 	follower bool
 	// senders are funded beside the usual users.

@@ -29,8 +29,14 @@ func (w *world) pollRelays() {
 // relayFor is a validator's built-in relay. Like the real one it serves only a node whose turn it
 // is, and after a failed trip leaves the matter to the next.
 func (w *world) relayFor(v *validator) {
-	ctx, own := context.Background(), v.nodes[chain.ProviderID]
-	for _, n := range v.nodes[1:] {
+	if w.relayAmong(v.nodes); v.standbys != nil {
+		w.relayAmong(v.standbys)
+	}
+}
+
+func (w *world) relayAmong(host []*node) {
+	ctx, own := context.Background(), host[chain.ProviderID]
+	for _, n := range host[1:] {
 		if !own.isAwake() || !n.isAwake() || n.ledger.relayCuts > 0 {
 			continue
 		}

@@ -12,6 +12,9 @@ import (
 
 // recordDisk holds the signer's record. Unless that is kept apart, it shares every fault of the node's disk.
 func (n *node) recordDisk() *memdisk.Disk {
+	if n.remote != nil {
+		return n.remote.disk
+	}
 	if n.apart != nil {
 		return n.apart
 	}
@@ -21,8 +24,13 @@ func (n *node) recordDisk() *memdisk.Disk {
 // anyDisk is the one that a fault strikes.
 func (n *node) anyDisk() *memdisk.Disk { return pick(n.world.rng, n.disk, n.recordDisk()) }
 
-// fileTime is the machine's clock, which stamps its files.
-func (n *node) fileTime() time.Time { return epoch.Std().Add(n.world.now + n.skew + n.step) }
+// fileTime is the machine's clock, which stamps its files. A remote signer's is true.
+func (n *node) fileTime() time.Time {
+	if n.remote != nil {
+		return epoch.Std().Add(n.world.now)
+	}
+	return epoch.Std().Add(n.world.now + n.skew + n.step)
+}
 
 func (n *node) openSigner(folder disk.FS) (*signer.Signer, error) {
 	n.recordDisk().SetClock(n.fileTime)

@@ -29,9 +29,10 @@ type world struct {
 
 	validators []*validator
 	// ledgers has the provider first, and is indexed by id.
-	ledgers []*chronicle
-	nodes   []*node
-	mesh    mesh
+	ledgers       []*chronicle
+	nodes         []*node
+	remoteSigners []*remoteSigner
+	mesh          mesh
 	// weather is nil outside an exam.
 	weather *weather
 	traffic traffic

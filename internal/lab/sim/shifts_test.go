@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/state"
+)
+
+// newStandbyScript returns four validators whose primaries all vote.
+func newStandbyScript(t *testing.T, seed uint64, changes ...func(*plan)) script {
+	p := calmPlan(4, 1)
+	p.seed, p.standbys = seed, true
+	for _, change := range changes {
+		change(&p)
+	}
+	s := newScript(t, p)
+	s.awaitPrimaries()
+	return s
+}
+
+func (s script) awaitPrimaries() {
+	s.t.Helper()
+	since := s.now
+	for _, r := range s.remoteSigners {
+		s.await(r.primary.name+" votes", func() bool { return r.primary.votedAt > since })
+	}
+}
+
+var hostFailures = map[string]func(script, *node) (mend func()){
+	"kill":      func(_ script, n *node) func() { n.kill(); return n.start },
+	"power cut": func(_ script, n *node) func() { n.cutPower(); return n.start },
+	"freeze":    func(_ script, n *node) func() { n.process.pause(); return n.process.resume },
+	"cut": func(s script, n *node) func() {
+		fromPeers, fromSigner := s.isolate(n), n.cutFromSigner()
+		return func() { fromPeers(); fromSigner() }
+	},
+	"cut from the signer": func(_ script, n *node) func() { return n.cutFromSigner() },
+	"cut from the peers":  func(s script, n *node) func() { return s.isolate(n) },
+	"cut from all but its standby": func(s script, n *node) func() {
+		return s.mesh.cuts.add(func(from, to *node) bool { return (from == n || to == n) && from.validator != to.validator })
+	},
+}
+
+func TestAStandbyVotesWithinFiveSecondsAndThePrimaryGetsItsShiftBack(t *testing.T) {
+	for name, strike := range hostFailures {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStandbyScript(t, 1)
+			var longest time.Duration
+			for i := range 10 {
+				// In the later half the consumer is dead.
+				if i == 5 {
+					for _, n := range s.ledgers[1].nodes {
+						n.kill()
+					}
+				}
+				r := s.validators[i%4].nodes[chain.ProviderID].remote
+				s.grow(s.provider(), 3)
+				s.pass(time.Duration(i) * 100 * time.Millisecond)
+				began, mend := s.now, strike(s, r.primary)
+				s.await("the standby votes", func() bool { return r.standby.votedAt > began })
+				longest = max(longest, s.now-began)
+				mended := s.now
+				mend()
+				s.await("the primary is back", func() bool { return r.primary.votedAt > mended && r.standby.process.standsBy() })
+			}
+			t.Log("at most", longest)
+			require.Less(t, longest, 5*time.Second)
+		})
+	}
+}
+
+func TestAStandbySignsTheBlockThatEndsAHalt(t *testing.T) {
+	for name, strike := range hostFailures {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStandbyScript(t, 2)
+			c := s.ledgers[1]
+			r, other := s.validators[0].nodes[1].remote, s.validators[1].nodes[1].remote
+			c.relayCuts++
+			s.pass(20 * time.Second)
+			last := c.height()
+			other.primary.kill()
+			other.standby.kill()
+			strike(s, r.primary)
+			s.pass(time.Second)
+			require.Equal(t, last, c.height())
+
+			c.relayCuts--
+			s.grow(c, 1)
+			require.True(t, c.blocks[last+1].Certificate.Has(0))
+			require.Greater(t, r.standby.votedAt, r.primary.votedAt)
+		})
+	}
+}
+
+func TestRollingBackEveryNodeForksNothingWhileTheSignersAreElsewhere(t *testing.T) {
+	for _, blocks := range []uint64{1, 5} {
+		s := newStandbyScript(t, blocks)
+		c := s.provider()
+		old := backUp(c.nodes)
+		s.grow(c, blocks)
+		last, newest := c.height(), backUp(c.nodes)
+		for _, n := range c.nodes {
+			n.replaceDisk(old[n])
+			n.start()
+		}
+		s.pass(2 * time.Minute)
+		require.Equal(t, last, c.height())
+
+		for _, n := range c.nodes {
+			n.replaceDisk(newest[n])
+			n.start()
+		}
+		s.recovers()
+	}
+}
+
+func TestAHostThatHasBeenReplacedSaysNothingToAValidatorThatRestarts(t *testing.T) {
+	s := newStandbyScript(t, 3)
+	r, restarting := s.validators[0].nodes[0].remote, s.validators[1].nodes[0].remote
+	replaced := r.primary.process
+	defer r.primary.cutFromSigner()()
+	s.await("the standby is on shift", func() bool { return !r.standby.process.standsBy() })
+	restarting.primary.kill()
+	s.mesh.sieves.add(func(from, to *node, _ *wire.Message) bool {
+		require.False(t, from.process == replaced && to == restarting.standby && !to.process.standsBy())
+		return false
+	})
+	s.await("it has noticed", func() bool { return r.primary.process != replaced })
+	require.NotZero(t, s.counts.Reached["link left silent by a host that may have been replaced"])
+	s.awaitLevel(r.standby)
+}
+
+func TestAStateInPagesGoesFromShiftToShift(t *testing.T) {
+	s := newStandbyScript(t, 4, func(p *plan) { p.paging, p.storm = &state.Limits{CacheBytes: 64 << 20, DeltaBytes: 2000}, time.Minute })
+	s.plan.faults, s.plan.faultGap, s.plan.churn = signerFaults, time.Second, 1
+	s.storm()
+	s.recovers()
+	require.Greater(t, s.counts.Reached["change of shift"], 30)
+}
+
+func TestRandomRunsWithStandbysKeepEveryPromise(t *testing.T) {
+	runs := 24
+	if testing.Short() {
+		runs = 4
+	}
+	counts, violation := RunManyWith(t.Context(), RunStandbys, 1, runs, runtime.GOMAXPROCS(0), func(Counts) {})
+	require.Nil(t, violation)
+	require.Greater(t, counts.Reached["change of shift"], 10*runs)
+}
