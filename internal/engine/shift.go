@@ -8,18 +8,20 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/upkeep"
+	"harbor/internal/engine/verify"
 	"harbor/internal/ledger"
 	"harbor/internal/signer/shift"
 )
 
 // An engine is a validator's or a follower's for life. When a standby takes over, or is replaced, its engine ends and
-// another starts. That is a restart in all but one thing: the state is not loaded again, which could take minutes.
+// another starts. That is a restart, except that the clients' transactions stay, and so does the state, which could take minutes to load.
 
 // A Legacy is what an engine leaves to the next one in its process.
 type Legacy struct {
 	machine *ledger.Machine
 	commit  *chain.Certificate
 	backlog upkeep.Backlog
+	waiting []verify.Candidate
 }
 
 // Beat returns the node's sign of life for a shared signer.
@@ -51,6 +53,6 @@ func (e *Engine) Bequeath() (*Legacy, error) {
 		return nil, errors.Join(e.err, e.Close())
 	}
 	e.pipeline.Discard()
-	legacy := &Legacy{machine: e.machine.Load(), commit: e.commit, backlog: e.keeper.Leave()}
+	legacy := &Legacy{machine: e.machine.Load(), commit: e.commit, backlog: e.keeper.Leave(), waiting: e.intake.Bequeath()}
 	return legacy, e.Close()
 }

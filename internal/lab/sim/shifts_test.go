@@ -138,6 +138,17 @@ func TestAHostThatHasBeenReplacedSaysNothingToAValidatorThatRestarts(t *testing.
 	s.awaitLevel(r.standby)
 }
 
+func TestATransactionThatIsSentOnceOutlastsAChangeOfShift(t *testing.T) {
+	s := newStandbyScript(t, 5)
+	c, r := s.provider(), s.validators[0].nodes[0].remote
+	mend := s.isolate(r.primary)
+	o := s.sign(c, users[0], "", 110*chain.Second, s.pay())
+	require.True(t, r.primary.take(o))
+	s.await("it has lost its shift", func() bool { return r.primary.process.standsBy() })
+	mend()
+	s.await("it is saved", func() bool { return c.savedAt[o.ID] != 0 })
+}
+
 func TestAStateInPagesGoesFromShiftToShift(t *testing.T) {
 	s := newStandbyScript(t, 4, func(p *plan) { p.paging, p.storm = &state.Limits{CacheBytes: 64 << 20, DeltaBytes: 2000}, time.Minute })
 	s.plan.faults, s.plan.faultGap, s.plan.churn = signerFaults, time.Second, 1
