@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -37,7 +38,7 @@ the provider has recorded as its last. Run it on the validator's host, where wha
 	var s scrutiny
 	command.Flags().BoolVar(&s.force, "force", false, forceUsage+", or though a takeover, with --state, gives up blocks")
 	command.Flags().BoolVar(&s.allowsAppChange, "allow-app-change", false, "go on though a takeover changes the application or lowers its version")
-	command.Flags().StringVar(&s.ownExport, "state", "", "for a takeover with --force: compare with this `file` of your own harbor consumer export, in place of the retired ledger's nodes")
+	command.Flags().StringVar(&s.ownExport, "state", "", "the `file` of a first state over 256 MiB; or, for a takeover with --force, your own export to compare with in place of the retired ledger's nodes")
 	command.Flags().StringVar(&s.takesOver, "takes-over", "", "the `name` or id of the retired ledger whose holdings the launch takes over, if it is a successor")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		ctx := command.Context()
@@ -55,7 +56,7 @@ the provider has recorded as its last. Run it on the validator's host, where wha
 		if err != nil {
 			return err
 		}
-		var oversized []byte
+		var oversized *io.SectionReader
 		if s.validator = v.Name; launch.State == provider.StateLaunching {
 			if oversized, err = p.checkLaunch(ctx, &launch, s); err != nil {
 				return err
@@ -83,7 +84,7 @@ func checkInspected(launch *provider.LedgerDetail, id uint64) error {
 }
 
 // checkLaunch returns the file of a first state that is oversized, which the approver is to hand over.
-func (p *program) checkLaunch(ctx context.Context, launch *provider.LedgerDetail, s scrutiny) (oversized []byte, _ error) {
+func (p *program) checkLaunch(ctx context.Context, launch *provider.LedgerDetail, s scrutiny) (oversized *io.SectionReader, _ error) {
 	if module, isModule := launch.Module(); isModule {
 		if err := p.tryModule(ctx, launch.Terms.Application, module); err != nil {
 			return nil, fmt.Errorf("%s cannot be approved: %w", launch.Name, err)
@@ -94,10 +95,13 @@ func (p *program) checkLaunch(ctx context.Context, launch *provider.LedgerDetail
 		}
 	}
 	takesOver := launch.Succession != chain.Succession{}
+	if !takesOver && s.takesOver == "" && isOversized(launch.FirstStateBytes) {
+		return openOversized(launch, s.ownExport)
+	}
 	if !takesOver && s.takesOver+s.ownExport != "" {
 		return nil, fmt.Errorf("%s (id %d) takes over nothing, and would have a currency of its own; see `harbor consumer show %[2]d`", launch.Name, launch.ID)
 	}
-	if !takesOver || !isOversized(launch.FirstStateBytes) {
+	if !isOversized(launch.FirstStateBytes) {
 		if err := p.checkHandedOver(ctx, launch); err != nil || !takesOver {
 			return nil, err
 		}

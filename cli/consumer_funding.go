@@ -1,10 +1,11 @@
 package cli
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -17,6 +18,8 @@ import (
 	"harbor/internal/genesis/grants"
 	"harbor/internal/host/console"
 	"harbor/internal/storage/disk"
+	"harbor/internal/storage/largestate"
+	"harbor/internal/storage/state"
 )
 
 // A funding is the flags that say what a new ledger starts with.
@@ -52,50 +55,64 @@ func (p *program) funding(command *cobra.Command) *funding {
 }
 
 // build returns the first state's file and its root.
-func (f *funding) build(ctx context.Context, application *app.Application, version uint32, launcher chain.Address) (file []byte, root chain.Hash, err error) {
-	granted, err := f.readGrants()
-	if err != nil {
-		return nil, root, err
-	}
-	var prepare []func(app.Store) error
-	switch flags := f.command.Flags(); {
-	case flags.Changed("interest-rate") || flags.Changed("loan-limit") || flags.Changed("liquidation-bonus"):
+func (f *funding) build(ctx context.Context, application *app.Application, version uint32, launcher chain.Address) (file *io.SectionReader, root chain.Hash, err error) {
+	finish := []func(app.Store) error{f.issue.write}
+	if flags := f.command.Flags(); flags.Changed("interest-rate") || flags.Changed("loan-limit") || flags.Changed("liquidation-bonus") {
 		// New terms on inherited loans would reach back to before the launch.
 		if application.Name != lending.Application.Name || f.predecessor != "" {
 			return nil, root, errors.New("a loan's terms can be set only with --app lending and without --state; leave them out")
 		}
 		f.terms.Treasury = launcher
-		prepare = append(prepare, func(store app.Store) error { return lending.SetTerms(store, f.terms) })
-	case f.predecessor != "":
-		inherit, err := f.inherit(ctx)
-		if err != nil {
-			return nil, root, fmt.Errorf("--state: %w", err)
-		}
-		prepare = append(prepare, inherit)
+		finish = append(finish, func(store app.Store) error { return lending.SetTerms(store, f.terms) })
 	}
-	if len(granted) == 0 && f.predecessor == "" {
-		f.p.Progress("Without --fund the ledger has no funds, and only the launcher has an account.")
-		granted = []firststate.Grant{{Account: launcher}}
-	}
-	prepare = append(prepare, func(store app.Store) error { return checkPayees(store, application, version, granted) })
-	prepare = append(prepare, func(store app.Store) error { return f.issue.write(store, granted) })
-	tree, err := firststate.Build(granted, prepare...)
+	tree, err := f.fund(ctx, launcher, func(base app.Reader, granted []firststate.Grant) error {
+		return checkPayees(base, application, version, granted)
+	})
 	if err != nil {
-		return nil, root, fmt.Errorf("the first state cannot be built: %w", err)
+		return nil, root, err
+	}
+	defer tree.Close()
+	if err := firststate.Extend(tree, nil, finish...); err != nil {
+		return nil, root, unbuildable(err)
 	}
 	if err := f.initialize(tree, application, version, launcher); err != nil {
 		return nil, root, err
 	}
-	var written bytes.Buffer
-	if root, err = firststate.Write(&written, tree); err == nil && isOversized(uint64(written.Len())) && f.succession == (chain.Succession{}) {
-		err = fmt.Errorf("the first state is over the limit of %d MiB; fund fewer accounts, and pay the rest later", firststate.MaxBytes>>20)
+	file, err = firststate.Spool(tree)
+	return file, tree.Root(), err
+}
+
+func unbuildable(err error) error { return fmt.Errorf("the first state cannot be built: %w", err) }
+
+// fund returns a state with the grants, on top of that of --state if there is one. check sees each file's grants first.
+func (f *funding) fund(ctx context.Context, launcher chain.Address, check func(base app.Reader, _ []firststate.Grant) error) (*state.Tree, error) {
+	if f.isEmpty() {
+		f.p.Progress("Without --fund the ledger has no funds, and only the launcher has an account.")
+		return firststate.Build([]firststate.Grant{{Account: launcher}})
 	}
-	return written.Bytes(), root, err
+	if f.predecessor != "" {
+		tree, err := f.inherit(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("--state: %w", err)
+		}
+		return tree, f.eachGrants(func(granted []firststate.Grant) error {
+			return firststate.Extend(tree, granted, func(store app.Store) error { return check(store, granted) })
+		})
+	}
+	var roll firststate.Roll
+	defer roll.Close()
+	err := f.eachGrants(func(granted []firststate.Grant) error {
+		return cmp.Or(check(state.New().Pin(), granted), roll.Add(granted))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return largestate.Scratch(roll.Entries)
 }
 
 // checkPayees refuses the accounts that the application calls keyless at height 0.
-func checkPayees(store app.Store, application *app.Application, version uint32, granted []firststate.Grant) error {
-	view := app.NewUnmeteredView(store, app.Namespace, app.Moment{Version: version, Rules: chain.NewestRules})
+func checkPayees(base app.Reader, application *app.Application, version uint32, granted []firststate.Grant) error {
+	view := app.NewUnmeteredView(base, app.Namespace, app.Moment{Version: version, Rules: chain.NewestRules})
 	for _, grant := range granted {
 		if application.IsKeyless != nil && application.IsKeyless(view, grant.Account) {
 			return fmt.Errorf("no key controls %v, which is an account of %s itself, so its funds would be lost", grant.Account, application.Name)
@@ -104,49 +121,72 @@ func checkPayees(store app.Store, application *app.Application, version uint32, 
 	return nil
 }
 
-func (f *funding) inherit(ctx context.Context) (func(app.Store) error, error) {
-	tree, err := disk.Read(f.predecessor, firststate.Load)
+func (f *funding) inherit(ctx context.Context) (*state.Tree, error) {
+	found, err := disk.Read(f.predecessor, firststate.Inspect)
 	if err != nil {
 		return nil, fmt.Errorf("%w; make the file with `harbor consumer export`", err)
 	}
-	exported := tree.Pin()
-	claim := app.SuccessionOf(exported)
-	if f.isCopy || claim == (chain.Succession{}) {
-		return firststate.Copy(exported), nil
+	exported := largestate.EntriesIn(f.predecessor)
+	if !f.isCopy && found.Succession != (chain.Succession{}) {
+		if takesOver, err := f.mayTakeOver(ctx, found.Succession); takesOver {
+			return largestate.Scratch(exported)
+		} else if err != nil {
+			return nil, err
+		}
 	}
-	if takesOver, err := f.mayTakeOver(ctx, claim); !takesOver {
-		return firststate.Copy(exported), err
-	}
-	return firststate.Inherit(exported), nil
+	return firststate.Copy(exported)
 }
 
 func (f *funding) hasGrants() bool { return len(f.grants)+len(f.files) > 0 }
 
 func (f *funding) isEmpty() bool { return !f.hasGrants() && f.predecessor == "" }
 
-func (f *funding) readGrants() (all []firststate.Grant, _ error) {
+// eachGrants shows take the grants of the flags, and then those of each file. So only one file is in memory at a time.
+func (f *funding) eachGrants(take func([]firststate.Grant) error) error {
+	var granted []firststate.Grant
 	for _, text := range f.grants {
 		grant, err := grants.Parse(text, f.p.Home.Account)
 		if err != nil {
-			return nil, fmt.Errorf("--fund: %w", err)
+			return fmt.Errorf("--fund: %w", err)
 		}
-		all = append(all, grant)
+		granted = append(granted, grant)
+	}
+	if err := take(granted); err != nil {
+		return unbuildable(err)
 	}
 	for _, path := range f.files {
-		file, err := os.Open(path)
+		listed, err := f.readFile(path)
 		if err != nil {
-			return nil, fmt.Errorf("--fund-file: %w", err)
+			return err
 		}
-		listed, err := grants.Read(file, f.p.Home.Account)
-		if err = errors.Join(err, file.Close()); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+		if err := take(listed); err != nil {
+			return unbuildable(err)
 		}
-		var total uint64
-		for _, grant := range listed {
-			total += grant.Amount
-		}
-		f.p.Progress("%s funds %s accounts with %s in all.", path, console.Amount(uint64(len(listed))), console.Amount(total))
-		all = append(all, listed...)
 	}
-	return all, nil
+	return nil
+}
+
+func (f *funding) readFile(path string) ([]firststate.Grant, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("--fund-file: %w", err)
+	}
+	listed, err := grants.Read(file, f.p.Home.Account)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	var total uint64
+	for _, grant := range listed {
+		total += grant.Amount
+	}
+	f.p.Progress("%s funds %s accounts with %s in all.", path, console.Amount(uint64(len(listed))), console.Amount(total))
+	return listed, nil
+}
+
+func (f *funding) readGrants() (all []firststate.Grant, err error) {
+	err = f.eachGrants(func(granted []firststate.Grant) error {
+		all = append(all, granted...)
+		return nil
+	})
+	return all, err
 }

@@ -16,8 +16,7 @@ import (
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
-	"harbor/internal/storage/disk"
-	"harbor/internal/storage/snapshot"
+	"harbor/internal/storage/largestate"
 	"harbor/internal/storage/state"
 )
 
@@ -195,14 +194,10 @@ func throughScratchFile(ledger *client.Ledger, fetch func(path string) (*chain.H
 
 // successorOf reads a snapshot of the ledger's whole state after a header.
 func successorOf(ledger *client.Ledger, path string, header *chain.Header) (*lastState, error) {
-	whole, err := disk.Read(path, snapshot.Load)
+	id := ledger.Domain().Ledger
+	tree, err := firststate.Export(largestate.EntriesIn(path), id)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	id := ledger.Domain().Ledger
-	tree, err := firststate.Build(nil, firststate.Export(whole.Pin(), id))
-	if err != nil {
-		return nil, err
 	}
 	return &lastState{export{FirstState: tree.Root(), reading: reading{ledger.Name(), id, header.Height, header.Time}}, tree, header}, nil
 }

@@ -1,10 +1,10 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"time"
 
@@ -90,7 +90,9 @@ func (l *launch) run(ctx context.Context, name string) error {
 		}
 	}
 	if isOversized(request.FirstStateBytes) && record.ApprovedPower <= record.SetPower/3 {
-		l.p.Progress("No node takes a first state of that size before it is approved, so its approvers will hand over their own exports.")
+		if err := l.leaveToApprovers(&record, firstState); err != nil {
+			return err
+		}
 	} else if err := l.handOver(ctx, request.FirstState, firstState); err != nil {
 		return fmt.Errorf("the launch of %s is entered, but no validator took its first state (%w); run the same command again", name, err)
 	}
@@ -108,7 +110,7 @@ func (l *launch) run(ctx context.Context, name string) error {
 }
 
 // prepare checks the flags, and builds the first state's file.
-func (l *launch) prepare(ctx context.Context, name string) (request provider.NewLedger, firstState []byte, err error) {
+func (l *launch) prepare(ctx context.Context, name string) (request provider.NewLedger, firstState *io.SectionReader, err error) {
 	key, err := l.key()
 	if err != nil {
 		return request, nil, err
@@ -140,8 +142,11 @@ func (l *launch) prepare(ctx context.Context, name string) (request provider.New
 		return request, nil, fmt.Errorf("the ledger cannot launch: %w", err)
 	}
 	firstState, request.FirstState, err = l.funding.build(ctx, application, request.Terms.Version, key.Address())
-	request.FirstStateBytes, request.Succession, request.HandoverHeight = uint64(len(firstState)), l.funding.succession, l.funding.handoverHeight
-	return request, firstState, err
+	if err != nil {
+		return request, nil, err
+	}
+	request.FirstStateBytes, request.Succession, request.HandoverHeight = uint64(firstState.Size()), l.funding.succession, l.funding.handoverHeight
+	return request, firstState, nil
 }
 
 // setPrices charges for transactions and state unless the flags say otherwise, since anyone could fill
@@ -172,10 +177,10 @@ func (l *launch) setPrices(ctx context.Context, request *provider.NewLedger) err
 	return err
 }
 
-func (l *launch) handOver(ctx context.Context, root chain.Hash, firstState []byte) error {
-	l.p.Progress("Handing the validators its first state (%s bytes).", console.Amount(uint64(len(firstState))))
+func (l *launch) handOver(ctx context.Context, root chain.Hash, firstState *io.SectionReader) error {
+	l.p.Progress("Handing the validators its first state (%s bytes).", console.Amount(uint64(firstState.Size())))
 	return l.offer(ctx, func(to *client.Ledger) error {
-		return to.PutFirstState(ctx, root, bytes.NewReader(firstState), int64(len(firstState)))
+		return to.PutFirstState(ctx, root, firstState, firstState.Size())
 	})
 }
 

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -16,7 +15,6 @@ import (
 	"harbor/codec"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
-	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/snapshot"
@@ -145,10 +143,6 @@ func readExport(path string) (export, error) {
 // writeExport replaces no export of another ledger, which may be all that is left of that one.
 func writeExport(path string, first *state.Version, note exportNote) error {
 	note.NoBlock = note.Height == 0
-	var file bytes.Buffer
-	if err := snapshot.Write(&file, first, codec.Encode(&note)); err != nil {
-		return err
-	}
 	err := disk.CheckOutput(path, "an export of this ledger", func(old *io.SectionReader) bool {
 		_, oldNote, err := openExport(old, old.Size())
 		return err == nil && oldNote.Domain == note.Domain
@@ -156,5 +150,21 @@ func writeExport(path string, first *state.Version, note exportNote) error {
 	if err != nil {
 		return err
 	}
-	return home.WriteFile(path, file.Bytes())
+	return writeLargeFile(path, func(file io.Writer) error { return snapshot.Write(file, first, codec.Encode(&note)) })
+}
+
+// writeLargeFile is home.WriteFile for what need not fit in memory.
+func writeLargeFile(path string, write func(io.Writer) error) (err error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := disk.Replace(path, 0o644)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Cleanup()) }()
+	if err := write(file); err != nil {
+		return err
+	}
+	return file.Keep()
 }

@@ -1,12 +1,9 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"harbor/chain"
 	"harbor/client"
@@ -128,33 +125,4 @@ func loadExport(path string, domain chain.Domain, retired *provider.Ledger) (*la
 		return nil, fmt.Errorf("--state: %w", err)
 	}
 	return &lastState{export: file, tree: tree}, nil
-}
-
-// isOversized reports whether a first state is larger than any node takes from a launcher. Only a successor's
-// can be, and its approvers hand over their own exports instead.
-func isOversized(size uint64) bool { return size > firststate.MaxBytes }
-
-// encode returns the file of a first state, if it fits the size that its launch gives.
-func (s *lastState) encode(launch *provider.LedgerDetail) ([]byte, error) {
-	var file bytes.Buffer
-	if _, err := firststate.Write(&file, s.tree); err != nil {
-		return nil, err
-	}
-	if uint64(file.Len()) != launch.FirstStateBytes {
-		return nil, fmt.Errorf("the first state of %s has %d bytes, and its launch says %d; do not approve it", launch.Name, file.Len(), launch.FirstStateBytes)
-	}
-	return file.Bytes(), nil
-}
-
-// handOverApproved gives an oversized first state to the nodes that now have room for it: the approver's own,
-// and all once over a third of the power has approved.
-func (p *program) handOverApproved(ctx context.Context, launch *provider.LedgerDetail, file []byte) error {
-	ledger, err := p.ledger(ctx, chain.ProviderName)
-	if err == nil {
-		err = ledger.PutFirstState(ctx, launch.FirstState, bytes.NewReader(file), int64(len(file)))
-	}
-	if err == nil || connect.CodeOf(err) == connect.CodeResourceExhausted {
-		return nil
-	}
-	return fmt.Errorf("%s is approved, but no node took its first state (%w); ask its launcher to run the launch again", launch.Name, err)
 }

@@ -9,7 +9,6 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
-	"harbor/internal/genesis/firststate"
 	"harbor/internal/host/console"
 )
 
@@ -32,7 +31,7 @@ func (p *program) issueFlags(command *cobra.Command) issueFlags {
 }
 
 // write puts the terms in a first state, which is yet to get the grants.
-func (f issueFlags) write(store app.Store, granted []firststate.Grant) error {
+func (f issueFlags) write(store app.Store) error {
 	isGiven := f.command.Flags().Changed
 	switch {
 	case !isGiven("issuer") && (isGiven("cap") || isGiven("symbol") || isGiven("decimals")):
@@ -50,13 +49,7 @@ func (f issueFlags) write(store app.Store, granted []firststate.Grant) error {
 	if isGiven("cap") {
 		issue.Cap = *f.cap
 	}
-	supply := app.NewUnmeteredView(store, app.Namespace, app.Moment{}).Supply()
-	for _, grant := range granted {
-		if supply += grant.Amount; supply > issue.Cap {
-			break
-		}
-	}
-	if supply > issue.Cap {
+	if app.NewUnmeteredView(store, app.Namespace, app.Moment{}).Supply() > issue.Cap {
 		return fmt.Errorf("its funds add up to more than the cap of %s", console.Amount(issue.Cap))
 	}
 	return app.SetIssue(store, issue)

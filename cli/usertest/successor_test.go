@@ -105,7 +105,14 @@ func TestASuccessorOfAnySizeKeepsItsApplicationsVersion(t *testing.T) {
 	sh.refuse("would go back to version 1", "consumer approve older --takes-over second --from v0")
 
 	sh.run("consumer export crowd --out", path)
-	sh.refuse("over the limit", "consumer launch heir --app payments --from alice --copy --state", path)
+	sh.run("consumer launch twin --app payments --from alice --wait 0 --fund bob=7 --copy --state", path)
+	sh.refuse("get the file from its launcher", "consumer approve twin --from v0")
+	sh.refuse("is not the first state of twin", "consumer approve twin --from v0 --state", path)
+	sh.vote("consumer approve twin --state " + sh.home.Path("launches", "twin.state"))
+	sh.awaitRunning("twin")
+	require.EqualValues(t, 7, sh.balance("bob", "twin"))
+	require.EqualValues(t, 1, sh.balance(accountNumber(3999).String(), "twin"))
+
 	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", path)
 	sh.vote("consumer approve heir --takes-over crowd")
 	sh.awaitRunning("heir")

@@ -6,19 +6,21 @@
 package firststate
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
-	"iter"
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/largestate"
 	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
 )
 
-// MaxBytes bounds a first state's file that a stranger may bring, since every validator must fetch it and hold
-// it in memory. A successor's may be larger: validators hold that state already, and each compares with its own.
-// Only tests change it.
+// MaxBytes bounds a first state's file that a stranger may put on validators' disks. A larger one reaches them only from
+// an operator who has approved it. Only tests change it.
 var MaxBytes uint64 = 256 << 20
 
 // A Grant is an account's first balance.
@@ -41,55 +43,62 @@ func (g Grant) check() error {
 // account add up.
 func Build(grants []Grant, prepare ...func(app.Store) error) (*state.Tree, error) {
 	tree := state.New()
-	draft := tree.Draft()
-	defer draft.Discard()
-	for _, add := range prepare {
-		if err := add(draft); err != nil {
-			return nil, err
-		}
+	if err := Extend(tree, grants, prepare...); err != nil {
+		return nil, err
 	}
-	for _, grant := range grants {
-		if err := grant.check(); err != nil {
-			return nil, err
-		}
-		if err := app.Fund(draft, grant.Account, grant.Amount); err != nil {
-			return nil, err
-		}
-	}
-	draft.Commit()
 	return tree, nil
 }
 
-// Inherit is a prepare for Build that copies the balances and the application's data of a
-// consumer's state, and leaves behind what tied it to its validators and its transactions.
-func Inherit(predecessor app.Reader) func(app.Store) error {
-	return copyOf(predecessor, func([]byte) bool { return false })
-}
-
-// Export is Inherit from a ledger's own state, and names the line that a successor may take over. Even a
-// ledger that has never dealt with another, or is on the first rules, may have transfers waiting for it.
-func Export(state app.Reader, id chain.LedgerID) func(app.Store) error {
-	return func(store app.Store) error {
-		err := Inherit(state)(store)
-		app.TakeOver(store, id)
-		return err
-	}
-}
-
-// Copy is Inherit for a ledger with a currency of its own, which holds nothing of other ledgers.
-func Copy(original app.Reader) func(app.Store) error { return copyOf(original, app.IsInheritance) }
-
-func copyOf(original app.Reader, isLeftOut func(key []byte) bool) func(app.Store) error {
-	return func(store app.Store) error {
-		for _, namespace := range []string{app.Namespace, app.BankNamespace} {
-			for key, value := range entries(original, namespace) {
-				if !isLeftOut(key) {
-					store.Set(key, value, nil)
-				}
+// Extend is Build on top of a state. What it adds is held in memory.
+func Extend(tree *state.Tree, grants []Grant, prepare ...func(app.Store) error) error {
+	draft := tree.Draft()
+	defer draft.Discard()
+	return draft.Catch(func() error {
+		for _, add := range prepare {
+			if err := add(draft); err != nil {
+				return err
 			}
 		}
+		for _, grant := range grants {
+			if err := grant.check(); err != nil {
+				return err
+			}
+			if err := app.Fund(draft, grant.Account, grant.Amount); err != nil {
+				return err
+			}
+		}
+		draft.Commit()
 		return nil
+	})
+}
+
+// Export returns the balances and the application's data of a consumer's state, and leaves behind what tied it to its
+// validators and its transactions. It names the line that a successor may take over: even a ledger that has never
+// dealt with another, or is on the first rules, may have transfers waiting for it.
+func Export(whole largestate.Source, id chain.LedgerID) (*state.Tree, error) {
+	tree, err := copyOf(whole, func([]byte) bool { return false })
+	if err != nil {
+		return nil, err
 	}
+	return tree, Extend(tree, nil, func(store app.Store) error {
+		app.TakeOver(store, id)
+		return nil
+	})
+}
+
+// Copy is Export for a ledger with a currency of its own, which takes over nothing and holds nothing of other ledgers.
+func Copy(original largestate.Source) (*state.Tree, error) {
+	return copyOf(original, app.IsInheritance)
+}
+
+func copyOf(original largestate.Source, isLeftOut func(key []byte) bool) (*state.Tree, error) {
+	return largestate.Scratch(func(add func(key, value []byte)) error {
+		return original(func(key, value []byte) {
+			if (bytes.HasPrefix(key, []byte(app.Namespace)) || bytes.HasPrefix(key, []byte(app.BankNamespace))) && !isLeftOut(key) {
+				add(key, value)
+			}
+		})
+	})
 }
 
 // Write writes a first state's file and returns its root, by which a launch names it.
@@ -97,6 +106,19 @@ func Write(w io.Writer, tree *state.Tree) (chain.Hash, error) {
 	version := tree.Pin()
 	defer version.Release()
 	return version.Root(), snapshot.Write(w, version, nil)
+}
+
+// Spool returns a first state's file. It has no name, and goes once nothing refers to it.
+func Spool(tree *state.Tree) (*io.SectionReader, error) {
+	file, err := disk.Nameless("")
+	if err != nil {
+		return nil, err
+	}
+	if _, err := Write(file, tree); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	size, err := file.Seek(0, io.SeekCurrent)
+	return io.NewSectionReader(file, 0, size), err
 }
 
 // Verify checks all of a first state's file that anyone may have made, without holding the state in
@@ -127,7 +149,7 @@ func Load(file io.ReaderAt, size int64) (*state.Tree, error) {
 	if err != nil {
 		return nil, err
 	}
-	return opened.Load()
+	return largestate.Scratch(opened.Verify)
 }
 
 func openVerified(file io.ReaderAt, size int64) (_ *snapshot.File, succession chain.Succession, _ error) {
@@ -142,21 +164,5 @@ func openVerified(file io.ReaderAt, size int64) (_ *snapshot.File, succession ch
 	if succession, err = books.verdict(); err != nil {
 		return nil, succession, fmt.Errorf("the first state is not valid: %w", err)
 	}
-	if uint64(size) > MaxBytes && succession == (chain.Succession{}) {
-		return nil, succession, fmt.Errorf("the first state has %d MiB, over the limit of %d", size>>20, MaxBytes>>20)
-	}
 	return opened, succession, nil
-}
-
-func entries(reader app.Reader, prefix string) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		within, from := []byte(prefix), []byte(prefix)
-		for {
-			key, value, found := reader.Seek(within, from)
-			if !found || !yield(key, value) {
-				return
-			}
-			from = append(append(from[:0], key...), 0)
-		}
-	}
 }

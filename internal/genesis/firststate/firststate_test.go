@@ -11,6 +11,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/genesis/firststate"
+	"harbor/internal/storage/largestate"
 	"harbor/internal/storage/state"
 )
 
@@ -84,30 +85,24 @@ func TestFeeCreditGoesWithTheBalancesIntoACopy(t *testing.T) {
 	})
 	original, err := load(file)
 	require.NoError(t, err)
-	copied, err := firststate.Build(nil, firststate.Copy(original.Pin()))
+	copied, err := firststate.Copy(largestate.EntriesOf(original.Pin()))
 	require.NoError(t, err)
 	require.Equal(t, want, copied.Root())
 }
 
-func TestAnOversizedOrCutFileIsRefused(t *testing.T) {
+func TestACutFileIsRefused(t *testing.T) {
 	file, _ := fileOf(t)
 	_, err := load(file[:len(file)-1])
 	require.ErrorContains(t, err, "cannot be read")
-	defer func(usual uint64) { firststate.MaxBytes = usual }(firststate.MaxBytes)
-	firststate.MaxBytes = uint64(len(file) - 1)
-	_, err = load(file)
-	require.ErrorContains(t, err, "over the limit")
 }
 
 func TestASuccessorInheritsOnlyBalancesAndApplicationData(t *testing.T) {
 	data := entry("a/items/7", []byte("sword"))
-	_, want := fileOf(t, data)
-	predecessor := state.New().Draft()
-	require.NoError(t, app.Fund(predecessor, alice, 100))
-	require.NoError(t, data(predecessor))
-	require.NoError(t, entry("c/set", []byte{1})(predecessor))
+	_, want := fileOf(t, data, func(store app.Store) error { app.TakeOver(store, 3); return nil })
+	predecessor, err := firststate.Build([]firststate.Grant{{alice, 100}}, data, entry("c/set", []byte{1}))
+	require.NoError(t, err)
 
-	successor, err := firststate.Build(nil, firststate.Inherit(predecessor))
+	successor, err := firststate.Export(largestate.EntriesOf(predecessor.Pin()), 3)
 	require.NoError(t, err)
 	require.Equal(t, want, successor.Pin().Root())
 }
@@ -117,7 +112,7 @@ func FuzzLoadAcceptsOnlyAStateWithItsOwnRoot(f *testing.F) {
 	f.Add(file)
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if tree, err := load(file); err == nil {
-			rebuilt, err := firststate.Build(nil, firststate.Inherit(tree.Pin()))
+			rebuilt, err := largestate.Scratch(largestate.EntriesOf(tree.Pin()))
 			require.NoError(t, err)
 			require.Equal(t, tree.Root(), rebuilt.Pin().Root())
 		}

@@ -1,7 +1,6 @@
 package firststate_test
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +8,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/genesis/firststate"
+	"harbor/internal/storage/largestate"
 	"harbor/internal/storage/state"
 )
 
@@ -24,10 +24,13 @@ func dealings(store app.Store) error {
 func inspect(t *testing.T, prepare ...func(app.Store) error) (*state.Tree, chain.Succession, error) {
 	tree, err := firststate.Build(nil, prepare...)
 	require.NoError(t, err)
-	var file bytes.Buffer
-	_, err = firststate.Write(&file, tree)
+	return inspectTree(t, tree)
+}
+
+func inspectTree(t *testing.T, tree *state.Tree) (*state.Tree, chain.Succession, error) {
+	file, err := firststate.Spool(tree)
 	require.NoError(t, err)
-	found, err := firststate.Inspect(bytes.NewReader(file.Bytes()), int64(file.Len()))
+	found, err := firststate.Inspect(file, file.Size())
 	return tree, found.Succession, err
 }
 
@@ -36,7 +39,9 @@ func TestOnlyASuccessorStartsWithOtherLedgersFunds(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, chain.Succession{Currency: 3, Sent: 1, Received: 1}, claim)
 
-	_, claim, err = inspect(t, firststate.Copy(whole.Pin()))
+	copied, err := firststate.Copy(largestate.EntriesOf(whole.Pin()))
+	require.NoError(t, err)
+	_, claim, err = inspectTree(t, copied)
 	require.NoError(t, err)
 	require.Zero(t, claim)
 

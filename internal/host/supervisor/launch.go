@@ -114,7 +114,8 @@ func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provi
 			l.note("its first state is too large to fetch before the launch, and is compared with your own export; " + byHand)
 			return nil
 		}
-		return fmt.Errorf("its first state is over the limit of %d MiB", firststate.MaxBytes>>20)
+		l.note("its first state is too large to fetch before the launch, so get the file from its launcher; " + byHand + " and --state")
+		return nil
 	}
 	config := l.config.Load()
 	approves := config.AutoApprove && !isModule || config.ApproveModules && isModule

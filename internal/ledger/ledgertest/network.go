@@ -23,6 +23,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/genesis/firststate"
 	"harbor/internal/ledger"
+	"harbor/internal/storage/largestate"
 	"harbor/internal/storage/state"
 )
 
@@ -162,7 +163,7 @@ func (n *Network) NewLedger(name string) provider.NewLedger {
 func (n *Network) NewSuccessor(name string, predecessor *Ledger) provider.NewLedger {
 	last := predecessor.machine.Pin()
 	defer last.Release()
-	tree, err := firststate.Build(nil, firststate.Export(last, predecessor.ID()))
+	tree, err := firststate.Export(largestate.EntriesOf(last), predecessor.ID())
 	require.NoError(n.t, err)
 	file := n.save(tree.Pin())
 	found, err := firststate.Inspect(bytes.NewReader(file), int64(len(file)))

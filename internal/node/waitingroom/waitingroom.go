@@ -5,7 +5,7 @@
 // first, and then the smallest file. In that order they share SharedBytes, and one that is too large
 // for that has a place of its own. A launch leaves the waiting room, and its file is kept whatever its
 // size, once this validator or over a third of the power has approved it. Only then may it be over
-// firststate.MaxBytes, as a successor's can be.
+// firststate.MaxBytes.
 package waitingroom
 
 import (
