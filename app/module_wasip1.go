@@ -80,7 +80,12 @@ func serve(entry abi.Entry, index uint32, h *abi.Header, input []byte) {
 	c := &served.context
 	c.Network, c.Ledger, c.Height, c.Time, c.Version, c.Rules, c.Sender = h.Network, h.Ledger, h.Height, h.Time, h.Version, h.Rules, h.Sender
 	if answer, err := dispatch(c, entry, index, input); err != nil {
-		guest.Call(abi.Fail, []byte(FailureCode(err)), []byte(err.Error()), []byte(PanicStack(err)))
+		// Writing out a stack may take the last of the fuel, so the failure goes first without one.
+		code, detail := []byte(FailureCode(err)), []byte(err.Error())
+		guest.Call(abi.Fail, code, detail, nil)
+		if stack := PanicStack(err); stack != "" {
+			guest.Call(abi.Fail, code, detail, []byte(stack))
+		}
 	} else if answer != nil {
 		guest.Call(abi.Output, answer, nil, nil)
 	}

@@ -36,6 +36,19 @@ func (s *Steps) kindOf(operation AnyOperation) *stepsOfKind {
 	return &s.kinds[len(s.kinds)-1]
 }
 
+// CheckDecoding refuses a transaction once the checks of its steps have taken half its work. A node runs those before
+// anybody has paid, so it asks after each step.
+func CheckDecoding(steps []Step) error {
+	var work uint64
+	for _, step := range steps {
+		work += step.DecodingWork()
+	}
+	if work > TxWork/2 {
+		return ErrInvalid.Because("checking its operations takes over %d units of work; send fewer at once", TxWork/2)
+	}
+	return nil
+}
+
 // ChargeDecoding makes a transaction pay for decoding and checking all its steps, before the first can fail.
 func ChargeDecoding(c *Context, steps []Step) {
 	for _, step := range steps {

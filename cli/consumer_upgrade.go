@@ -158,4 +158,4 @@ func (s stateFlags) changes() (changes []provider.SettingChange) {
 }
 
 // stateFlagOf gives the flag that votes for each of those changes.
-var stateFlagOf = map[string]string{votes.StateLimit: "--state-limit", votes.StatePrice: "--state-price", votes.BlockGap: "--block-gap"}
+var stateFlagOf = map[string]string{votes.StateLimit: "--state-limit", votes.StatePrice: "--state-price", votes.BlockGap: "--block-gap", votes.ProposalNumber: "--proposal"}

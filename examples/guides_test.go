@@ -53,7 +53,8 @@ func TestTheBuildersGuideLaunchesALedgerFromOutsideTheRepository(t *testing.T) {
 	require.Contains(t, output, "bob holds 960 on bazaar")
 	require.Contains(t, output, "opened [vase] from alice")
 	require.Regexp(t, `(?s)harbor app show.*\nbid +\{"lot": string, "amount": uint64\}\n`, output)
-	require.Regexp(t, `(?s)harbor query lot.*one node's word.*"bid": 0`, output)
+	require.NotContains(t, output, "one node's word")
+	require.Contains(t, output, "is the source of the module of bazaar (id 1): version 2")
 }
 
 func TestTheExamplePassesItsTestWhereItStands(t *testing.T) {

@@ -2,6 +2,7 @@ package apptest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -115,7 +116,7 @@ func (l *Ledger) apply(c *app.Context, operations []chain.Operation) error {
 		}
 		step, err := declared.Decode(operation.Body)
 		if err == nil {
-			err = step.CheckUnder(c.Rules)
+			err = cmp.Or(step.CheckUnder(c.Rules), app.CheckDecoding(append(steps, step)))
 		}
 		if err != nil {
 			return app.ErrInvalid.Because("a node would refuse %q: %v", operation.Kind, err)

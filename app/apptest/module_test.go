@@ -39,6 +39,6 @@ func TestTheKitRunsOnAModuleAndShowsItsFuel(t *testing.T) {
 		_, err := apptest.TryAsk(ledger, sampler.AskSlip, sampler.Mistake{Name: "deadlock"})
 		require.ErrorIs(t, err, app.ErrPanic)
 	})
-	require.Regexp(t, `operation slip +\d+ +99\.\d%\n`, log.String())
+	require.Regexp(t, `operation slip +\d+ +9[89]\.\d%\n`, log.String())
 	require.Regexp(t, `query survey +\d+ +0\.\d%\n`, log.String())
 }

@@ -16,6 +16,7 @@ func main() { cli.Main(Application) }
 var Application = &app.Application{
 	Name:       "auction",
 	Version:    1,
+	Init:       app.WithSettings(start),
 	Operations: []app.AnyOperation{payments.Pay, Open, PlaceBid, Settle},
 	Queries:    []app.AnyQuery{Show},
 	IsKeyless:  func(_ *app.View, account chain.Address) bool { return account == escrow },
@@ -31,12 +32,24 @@ type Lot struct {
 
 var (
 	lots = app.NewMap[string, Lot]("lots")
+
+	settings = app.NewCell[Settings]("settings")
 	// escrow holds the leading bid of every lot. No key controls it.
 	escrow = chain.ReservedAddress("auction escrow")
 
 	errEnded  = app.NewFailure("auction_ended")
 	errTooLow = app.NewFailure("bid_too_low")
 )
+
+// Settings are what a launch gives with --init.
+type Settings struct {
+	LeastBid uint64 `json:"least_bid"`
+}
+
+func start(c *app.Context, s Settings) error {
+	settings.Set(c, s)
+	return nil
+}
 
 // A Listing puts a lot up for auction.
 type Listing struct {
@@ -76,7 +89,7 @@ var PlaceBid = app.NewOperation("bid", func(c *app.Context, b Bid) error {
 		return err
 	case c.Time >= lot.Ends:
 		return errEnded
-	case b.Amount <= lot.Bid:
+	case b.Amount <= lot.Bid, b.Amount < settings.Get(c).LeastBid:
 		return errTooLow
 	}
 	lots.Set(c, b.Lot, Lot{Seller: lot.Seller, Ends: lot.Ends, Bidder: c.Sender, Bid: b.Amount})

@@ -32,8 +32,12 @@ func TestTheHighestBidderPaysTheSellerAndTheOthersAreRefunded(t *testing.T) {
 
 func TestABidIsCheapInTheModule(t *testing.T) {
 	ledger := apptest.NewModule(t, ".", apptest.Funds{"alice": 0, "bob": 100})
+	if err := ledger.Init("alice", `{"least_bid": 10}`); err != nil {
+		t.Fatal(err)
+	}
 	ledger.Must("alice", Open.With(Listing{Lot: "vase", Lasts: chain.Hour}))
-	if bid := ledger.Send("bob", PlaceBid.With(Bid{Lot: "vase", Amount: 30})); bid.Err != nil || bid.Work > 50 {
+	ledger.MustFail(errTooLow, "bob", PlaceBid.With(Bid{Lot: "vase", Amount: 9}))
+	if bid := ledger.Send("bob", PlaceBid.With(Bid{Lot: "vase", Amount: 30})); bid.Err != nil || bid.Work > 200 {
 		t.Errorf("a bid took %d units of work, and ended in %v", bid.Work, bid.Err)
 	}
 	if lot := apptest.Ask(ledger, Show, "vase"); lot.Bid != 30 {

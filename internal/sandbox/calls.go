@@ -54,7 +54,6 @@ func (s *session) takeAnswer(call abi.Call, a, b, c []byte) {
 		}
 		s.output = append(s.output, a...)
 	case abi.Fail:
-		need(s.failure == nil)
 		// The module knows only the code of the bank's refusal, and people want its words.
 		if s.failure = s.refusal; s.refusal == nil || string(a) != app.FailureCode(s.refusal) {
 			s.failure = app.ReportedFailure(shortText(a), shortText(b), shortText(c))

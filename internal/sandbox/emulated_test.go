@@ -28,7 +28,9 @@ func TestEmulatedArm64GivesTheSameFuelAndBlocks(t *testing.T) {
 	}
 	onArm64("./rewrite", "./vm")
 	file := filepath.Join(t.TempDir(), "sampler.wasm")
-	require.NoError(t, os.WriteFile(file, compiled(t).code, 0o600))
+	code, err := compiled(t).options.Reread()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(file, code, 0o600))
 	here := fmt.Sprintf(digestLine, digestOf(record(t, compiled(t), func(*ledgertest.Ledger) {})))
 	require.Contains(t, onArm64(".", "-v", "-run=AlikeOnBothEngines|NativeCode", "-module="+file), here)
 }

@@ -24,7 +24,7 @@ var mistakes = [][2]string{
 	{"loop", overruns}, {"sleep", overruns}, {"recursion", panics}, {"huge", panics}, {"leak", panics}, {"deadlock", panics},
 	{"file", panics}, {"exit", panics}, {"scribble", overruns},
 	{"loop-in-check", isRefused}, {"loop-in-hint", succeeds}, {"loop-in-spending", succeeds},
-	{"depth", succeeds}, {"collect", succeeds}, {"map", succeeds}, {"clock", succeeds}, {"random", succeeds},
+	{"depth", succeeds}, {"collect", overruns}, {"map", succeeds}, {"clock", succeeds}, {"random", succeeds},
 	{"global", succeeds}, {"goroutines", succeeds}, {"nan", succeeds},
 }
 
@@ -103,7 +103,7 @@ func TestAFailureSaysWhyAndWhere(t *testing.T) {
 func TestATransactionPaysForEveryCheckAndHintThoughItsFirstOperationFails(t *testing.T) {
 	work, err := try(t, state.New().Draft(), slip("exit"), slip("loop-in-hint"), slip("loop-in-hint"))
 	require.ErrorIs(t, err, app.ErrPanic)
-	require.InDelta(t, 2*CheckWork+25, work, 25)
+	require.InDelta(t, 2*CheckWork+130, work, 25)
 	work, _ = try(t, state.New().Draft(), slip("loop"))
 	require.EqualValues(t, app.TxWork, work)
 

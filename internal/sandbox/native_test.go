@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
@@ -150,9 +151,9 @@ func TestSignaturesAndHashesAreTheNodes(t *testing.T) {
 			{"false false", edwards[32:], byPasskey}, {"false false", point, byEdwards},
 			{"false false", point, make([]byte, 64)}, {"false false", make([]byte, 65), byPasskey}, {"false false", nil, nil},
 		} {
-			// Sixteen fit in a transaction, where one check inside the module would nearly fill it.
+			// Ten of each fit in a transaction, where one check inside the module would nearly fill it.
 			operation := sampler.Verify.With(sampler.Signed{Key: test.key, Message: message, Signature: test.signature})
-			sent := l.Send("alice", slices.Repeat([]chain.Operation{operation}, chain.MaxOperations)...)
+			sent := l.Send("alice", slices.Repeat([]chain.Operation{operation}, 10)...)
 			n.Step()
 			require.Empty(t, sent.Failure)
 			require.Equal(t, fmt.Sprintf("%s %x", test.verdicts, digest), sent.Events[len(sent.Events)-1].Subject)
@@ -185,4 +186,34 @@ func BenchmarkItems(b *testing.B) {
 			b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*len(l.Last().Body.Txs)), "µs/tx")
 		})
 	}
+}
+
+func TestTheLargestBatchesOfItemsFitATransactionsFuel(t *testing.T) {
+	n, l := found(t, compiled(t).Application)
+	var mints, sales, purchases []chain.Operation
+	for id := range items.ID(chain.MaxOperations) {
+		offer := items.Offer{Item: id + 1, Price: 16}
+		mints = append(mints, items.Mint.With(items.Minting{Item: offer.Item, Attributes: items.Attributes{{Name: "rarity", Value: "common"}}}))
+		sales, purchases = append(sales, items.Sell.With(offer)), append(purchases, items.Buy.With(offer))
+	}
+	sent := []*ledgertest.Sent{l.Send("alice", mints...), l.Send("alice", sales...), l.Send("bob", purchases...)}
+	n.Step()
+	for i, batch := range sent {
+		require.NotZero(t, batch.Height)
+		require.Empty(t, batch.Failure, i)
+	}
+}
+
+func TestAFullPageOfItemsFitsAQuerysFuel(t *testing.T) {
+	n, l := found(t, sampler.Application)
+	attributes := items.Attributes{{Name: "colour", Value: "green"}, {Name: "kind", Value: "a sword of some length"}, {Name: "rarity", Value: "common"}}
+	for id := range items.ID(items.PageSize) {
+		l.Send("alice", items.Mint.With(items.Minting{Item: id + 1, Attributes: attributes}))
+	}
+	n.Step()
+	l.Read(app.Namespace, func(v *app.View) {
+		page, err := compiled(t).Application.Query("items").AnswerJSON(v, fmt.Appendf(nil, `{"owner": "%v"}`, ledgertest.Address("alice")))
+		require.NoError(t, err)
+		require.Equal(t, items.PageSize, bytes.Count(page, []byte("green")))
+	})
 }

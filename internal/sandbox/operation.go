@@ -10,10 +10,12 @@ import (
 )
 
 const (
-	// CheckWork is the budget for decoding an operation, with its Check and its hints, and also for its Spending.
-	// A node runs those before anybody has paid, and a whole transaction's checks may cost no more than it could.
-	CheckWork = app.TxWork / chain.MaxOperations
-	maxHints  = 32
+	// CheckWork is the budget for decoding an operation, with its Check and its hints.
+	// app.CheckDecoding bounds the checks of a whole transaction.
+	CheckWork = app.TxWork / 8
+	// spendingWork is for a Spending function, which only admission runs.
+	spendingWork = app.TxWork / chain.MaxOperations
+	maxHints     = 32
 )
 
 // An operation implements app.AnyOperation.
@@ -28,7 +30,7 @@ func newOperation(r *runner, index uint32, marks abi.Operation) *operation {
 	}
 	return &operation{
 		marks: marks,
-		check: of(abi.Check, "check of ", CheckWork), apply: of(abi.Apply, "operation ", app.TxWork), spends: of(abi.Spends, "Spending of ", CheckWork),
+		check: of(abi.Check, "check of ", CheckWork), apply: of(abi.Apply, "operation ", app.TxWork), spends: of(abi.Spends, "Spending of ", spendingWork),
 		fromJSON: of(abi.FromJSON, "JSON for ", app.QueryWork), toJSON: of(abi.ToJSON, "JSON of ", app.TxWork),
 	}
 }

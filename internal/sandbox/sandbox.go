@@ -28,6 +28,8 @@ type Options struct {
 	vm.Options
 	// Log hears when a block has to be run again interpreted. By default it is slog's own.
 	Log *slog.Logger
+	// Reread, if set, gives the module's file again for the interpreter, so that it need not stay in memory.
+	Reread func() ([]byte, error)
 }
 
 // A Usage is what one call of a module has cost, its reads and writes included.
@@ -44,7 +46,6 @@ type Module struct {
 	// Hash is the SHA-256 of the module's file.
 	Hash chain.Hash
 
-	code     []byte
 	options  Options
 	program  *vm.Program
 	manifest abi.Manifest
@@ -53,14 +54,17 @@ type Module struct {
 	interpreted *Module
 }
 
-// Load checks and compiles a module, which takes some seconds, and keeps code. Limits of size do not bound that
+// Load checks and compiles a module, which takes some seconds. Limits of size do not bound that
 // time, so try a stranger's module in another process first.
 func Load(code []byte, options Options) (*Module, error) {
 	program, err := vm.Start(code, options.Options)
 	if err != nil {
 		return nil, err
 	}
-	m := &Module{Hash: sha256.Sum256(code), code: code, options: options, program: program}
+	if options.Reread == nil {
+		options.Reread = func() ([]byte, error) { return code, nil }
+	}
+	m := &Module{Hash: sha256.Sum256(code), options: options, program: program}
 	if m.manifest, err = readManifest(program); err == nil {
 		m.Application = m.Observed(nil)
 		err = m.Application.Check()
@@ -80,7 +84,7 @@ func IsRefusal(err error) bool {
 	return is
 }
 
-func (m *Module) interpret() (_ *app.Application, err error) {
+func (m *Module) interpret() (*app.Application, error) {
 	cmp.Or(m.options.Log, slog.Default()).Warn("running a block again in the interpreter, since the compiled module disagrees with its certificate",
 		"application", m.Application.Name, "module", m.Hash)
 	m.mutex.Lock()
@@ -88,7 +92,11 @@ func (m *Module) interpret() (_ *app.Application, err error) {
 	if m.interpreted == nil {
 		options := m.options
 		options.Interpret = true
-		if m.interpreted, err = Load(m.code, options); err != nil {
+		code, err := options.Reread()
+		if err != nil {
+			return nil, err
+		}
+		if m.interpreted, err = Load(code, options); err != nil {
 			return nil, err
 		}
 	}

@@ -12,8 +12,11 @@ import (
 	"harbor/internal/sandbox/vm"
 )
 
-// FuelPerWork is how much fuel makes a unit of work, which is about a microsecond of computing.
+// FuelPerWork is how much fuel makes a unit of work.
 const FuelPerWork = 2500
+
+// queryFuelPerWork is that for a query, which no block waits for. Writing a page of JSON takes far more fuel than reading its entries.
+const queryFuelPerWork = 4 * FuelPerWork
 
 // A runner is what all parts of one application share. Its observe may be nil.
 type runner struct {
@@ -66,7 +69,7 @@ type session struct {
 	checked *checked
 	request vm.Request
 	// spare is the part of the view's work that the call may not use.
-	spare uint64
+	spare, fuelPerWork uint64
 
 	output  []byte
 	failure error
@@ -112,18 +115,21 @@ func (s *session) run(p *part, input []byte) (work uint64, _ error) {
 		return 0, app.ErrInvalid.Because("a module takes at most %d bytes", vm.MaxInputBytes)
 	}
 	budget, r := min(app.WorkLeft(s.view), p.work), &s.request
+	if s.fuelPerWork = FuelPerWork; p.entry == abi.Query {
+		s.fuelPerWork = queryFuelPerWork
+	}
 	s.spare = app.WorkLeft(s.view) - budget
-	r.Entry, r.Index, r.Input, r.Fuel, r.Host = p.entry, p.index, input, int64(budget)*FuelPerWork, s
+	r.Entry, r.Index, r.Input, r.Fuel, r.Host = p.entry, p.index, input, int64(budget*s.fuelPerWork), s
 	fuel, err := p.program.Run(r)
 	if s.settle(fuel); p.observe != nil {
-		p.observe(Usage{Part: p.name, Fuel: r.Fuel - fuel, Limit: int64(p.work) * FuelPerWork})
+		p.observe(Usage{Part: p.name, Fuel: r.Fuel - fuel, Limit: int64(p.work * s.fuelPerWork)})
 	}
-	if err == nil {
+	if s.failure != nil {
 		err = s.failure
 	} else if trap, is := errors.AsType[*vm.Trap](err); is {
 		err = failureOf(trap)
 	}
-	return budget - uint64(fuel)/FuelPerWork, err
+	return budget - uint64(fuel)/s.fuelPerWork, err
 }
 
 func failureOf(trap *vm.Trap) error {
@@ -137,7 +143,7 @@ func failureOf(trap *vm.Trap) error {
 // settle charges the view for the fuel used so far. Computing and the state draw on one budget, which the guest
 // counts in fuel and the view in work, so each is brought up to date when the other has had its turn.
 func (s *session) settle(fuel int64) {
-	if left, due := app.WorkLeft(s.view), s.spare+uint64(fuel)/FuelPerWork; left > due {
+	if left, due := app.WorkLeft(s.view), s.spare+uint64(fuel)/s.fuelPerWork; left > due {
 		s.view.Spend(left - due)
 	}
 }
@@ -147,7 +153,7 @@ func (s *session) Serve(call abi.Call, a, b, c []byte, fuel *int64) (_ []byte, e
 	s.settle(*fuel)
 	before := app.WorkLeft(s.view)
 	defer func() {
-		*fuel -= int64(before-app.WorkLeft(s.view)) * FuelPerWork
+		*fuel -= int64((before - app.WorkLeft(s.view)) * s.fuelPerWork)
 		// Package app panics with a Failure at what an application does wrong. Any other panic is the node's.
 		switch cause := recover().(type) {
 		case nil:

@@ -44,7 +44,7 @@ type Call uint32
 // The calls by which an entry answers.
 const (
 	Output  Call = iota // the answer's bytes
-	Fail                // code, detail, stack
+	Fail                // code, detail, stack. The last one stands, even if the call is then stopped
 	Checked             // an Order whose Amount is the rules that the arguments need. Only hints follow
 	HintEntry
 	HintAccount

@@ -2,11 +2,13 @@ package rewrite
 
 import "harbor/internal/sandbox/wasm"
 
-// Most instructions cost one unit of fuel, which is about 0.4 ns.
+// A unit of fuel is a nanosecond at worst, and ordinary code uses several in that time. Most instructions cost one.
 const (
-	callFuel, localsPerFuel = 8, 8
-	// slowFuel is the price of a division, or of arithmetic on floats.
-	slowFuel = 8
+	callFuel, localsPerFuel = 24, 8
+	// loadFuel pays for a load that misses the nearest cache, and jumpFuel for a jump to a place that was not predicted.
+	loadFuel, jumpFuel, branchFuel = 10, 24, 2
+	// slowFuel is the price of a division, or of arithmetic on floats. Their roots, quotients and conversions cost slowestFuel.
+	slowFuel, slowestFuel = 8, 16
 	// Copying or filling memory costs bulkFuel, and its length >> bulkShift.
 	bulkFuel, bulkShift = 24, 2
 )
@@ -15,6 +17,15 @@ func fuelOf(op byte) int64 {
 	switch {
 	case op == wasm.Block, op == wasm.Loop, op == wasm.End, op == wasm.Nop:
 		return 0
+	case op >= wasm.I32Load && op < wasm.I32Store:
+		return loadFuel
+	case op == wasm.BrTable, op == wasm.CallIndirect:
+		return jumpFuel
+	case op == wasm.If, op == wasm.Br, op == wasm.BrIf:
+		return branchFuel
+	case op == wasm.F32Sqrt, op == wasm.F32Div, op == wasm.F64Sqrt, op == wasm.F64Div,
+		op > wasm.I32Wrap && op < wasm.I64ExtendS, op > wasm.I64ExtendU && op <= wasm.F64Promote:
+		return slowestFuel
 	case op >= wasm.I32DivS && op <= wasm.I32RemU, op >= wasm.I64DivS && op <= wasm.I64RemU, op >= wasm.F32Ceil && op <= wasm.F64Max:
 		return slowFuel
 	}
@@ -64,17 +75,19 @@ var (
 	trap            = wasm.Code{wasm.Unreachable}
 )
 
-// refuelBody is the one function that the rewriter adds. It traps if the call is out of fuel or of stack. Otherwise
-// it takes another slice of fuel from the reserve, and yields.
+// refuelBody is the one function that the rewriter adds. It traps if the call is out of stack, or of fuel once its
+// footprint is counted. Otherwise it takes another slice of fuel from the reserve, and yields.
 //
 // Go cannot preempt compiled guest code, so a garbage collection would stop the whole node until the call's end.
 // Growing the memory by nothing returns to Go for a moment. An import would too, but would renumber every function.
 func (w *rewriter) refuelBody() wasm.Code {
-	const stack, total = 0, 1
-	return wasm.Code{1, 1, wasm.I64}.
+	const stack, total, weight, slice, at = 0, 1, 2, 3, 4
+	return wasm.Code{2, 3, wasm.I64, 1, wasm.I32}.
 		Get(stack).SetGlobal(w.stack()).
-		Global(w.fuel()).Global(w.reserve()).Op(wasm.I64Add).Tee(total).Get(stack).Op(wasm.I64Or).I64(0).Op(wasm.I64LtS).If(trap).
-		Get(total).I64(SliceFuel).Get(total).I64(SliceFuel).Op(wasm.I64LtS, wasm.Select).SetGlobal(w.fuel()).
+		Global(w.fuel()).Global(w.reserve()).Op(wasm.I64Add).Tee(total).Op(w.footprintFuel(at, weight)...).Op(wasm.I64Sub).
+		Tee(slice).Get(stack).Op(wasm.I64Or).I64(0).Op(wasm.I64LtS).If(trap).
+		Get(slice).I64(sliceShift).Op(wasm.I64ShrU).I64(leastSlice).Op(wasm.I64Add).
+		Tee(slice).I64(mostSlice).Get(slice).I64(mostSlice).Op(wasm.I64LtS, wasm.Select).SetGlobal(w.fuel()).
 		Get(total).Global(w.fuel()).Op(wasm.I64Sub).SetGlobal(w.reserve()).
 		I32(0).Op(wasm.MemoryGrow, 0, wasm.Drop, wasm.End)
 }

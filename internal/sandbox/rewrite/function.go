@@ -12,6 +12,9 @@ type function struct {
 	checker
 	meter
 	r wasm.Reader
+	// pieceEnd is how long r will be when the next piece of code begins.
+	pieceEnd int
+	addresses
 	// start is r as it was before the instruction that is being read.
 	start  wasm.Reader
 	out    wasm.Code
@@ -33,7 +36,7 @@ func (w *rewriter) function(signature wasm.Signature, body wasm.Reader) wasm.Cod
 	if len(body) > maxFunctionBytes {
 		wasm.Refuse("it has %d bytes, and the limit is %d", len(body), maxFunctionBytes)
 	}
-	f := function{rewriter: w, r: body, locals: []byte(signature.Params), out: make(wasm.Code, 0, 2*len(body))}
+	f := function{rewriter: w, r: body, pieceEnd: len(body), locals: []byte(signature.Params), out: make(wasm.Code, 0, 2*len(body))}
 	declarations, result := f.declareLocals(), byte(wasm.NoResult)
 	if signature.Results != "" {
 		result = signature.Results[0]
@@ -67,6 +70,9 @@ func (f *function) declareLocals() wasm.Code {
 func (f *function) keep() { f.out = f.out.Op(f.start[:len(f.start)-len(f.r)]...) }
 
 func (f *function) instruction(op byte) {
+	if op != wasm.Block && op != wasm.End && op != wasm.Else {
+		f.markCode()
+	}
 	switch f.charge(fuelOf(op)); {
 	case op >= wasm.Block && op <= wasm.Else, op == wasm.End:
 		f.structure(op)
@@ -83,6 +89,10 @@ func (f *function) instruction(op byte) {
 	case op >= wasm.I32Const && op <= wasm.F64Const:
 		f.push(constant(op, &f.r))
 		f.keep()
+	case op == wasm.I32Wrap:
+		origin := f.top().origin
+		f.numeric(op)
+		f.top().origin = origin
 	case wasm.Numeric[op].Results != "":
 		f.numeric(op)
 	case op == wasm.Select:
@@ -101,7 +111,7 @@ func (f *function) prefixed(op uint32) {
 	switch {
 	case op < uint32(len(wasm.Saturating)):
 		f.apply(wasm.Saturating[op])
-		f.charge(slowFuel)
+		f.charge(slowestFuel)
 		f.out = f.out.Op(wasm.Prefixed, byte(op))
 	case op == wasm.MemoryCopy, op == wasm.MemoryFill:
 		f.bulk(op == wasm.MemoryCopy)
@@ -111,6 +121,11 @@ func (f *function) prefixed(op uint32) {
 }
 
 func (f *function) structure(op byte) {
+	if op != wasm.Block && op != wasm.If {
+		// Another path leads here.
+		f.pieceEnd += landingBytes
+		f.forgetMarks()
+	}
 	switch op {
 	case wasm.Else:
 		b := f.close()
@@ -184,8 +199,10 @@ func (f *function) call(op byte) {
 
 func (f *function) variable(op byte) {
 	var t byte
+	var origin int
 	if op < wasm.GlobalGet {
-		t = f.locals[f.r.Index(len(f.locals), "local")]
+		local := f.r.Index(len(f.locals), "local")
+		t, origin = f.locals[local], f.originOf(local, op != wasm.LocalGet)
 	} else {
 		g := f.globals[f.r.Index(len(f.globals), "global")]
 		wasm.Need(g.isMutable || op == wasm.GlobalGet, "it sets a constant")
@@ -196,6 +213,7 @@ func (f *function) variable(op byte) {
 	}
 	if op != wasm.LocalSet && op != wasm.GlobalSet {
 		f.push(t)
+		f.top().origin = origin
 	}
 	f.keep()
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"harbor/internal/sandbox/wasm"
 	"harbor/internal/sandbox/wasm/wasmtest"
@@ -82,6 +83,14 @@ func (g *generator) expression(t byte, depth int) code {
 		stored := accessed[store-wasm.I32Load]
 		g.showsNaN = g.showsNaN || stored <= wasm.F32
 		return address().Op(sub(stored)...).Op(store, 0).U32(g.Uint32N(3000)).Op(sub(t)...)
+	case choice == 6:
+		// Accesses at one local share their marks, unless it was set in between or they are on different paths.
+		base := g.local(wasm.I32)
+		store := func() code { return code{}.Get(base).I64(-1).Op(wasm.I64Store, 0).U32(g.Uint32N(Overhang + 8)) }
+		move := code{}.I32(g.Int32N(8192)).Set(base)
+		condition := code{}.Get(g.local(wasm.I64)).Op(wasm.I32Wrap).I32(1).Op(wasm.I32And)
+		between := []code{nil, move, slices.Clone(condition).If(move), slices.Concat(move, condition).If(store())}[g.IntN(4)]
+		return address().Set(base).Op(store()...).Op(between...).Op(store()...).Op(sub(t)...)
 	case choice == 5:
 		bulk := []code{{wasm.MemoryCopy, 0, 0}, {wasm.MemoryFill, 0}}[g.IntN(2)]
 		return address().Op(address()...).Op(address()...).Op(wasm.Prefixed).Op(bulk...).Op(sub(t)...)

@@ -1,6 +1,10 @@
 package rewrite
 
-import "harbor/internal/sandbox/wasm"
+import (
+	"slices"
+
+	"harbor/internal/sandbox/wasm"
+)
 
 // accessed has the type that each load and store moves, from wasm.I32Load on.
 var accessed = [...]byte{
@@ -21,16 +25,46 @@ func (f *function) access(op byte) {
 	alignment, offset := f.r.U32(), min(f.r.U32(), MemoryBytes)
 	wasm.Need(alignment <= 3, "an access names another memory")
 	if op < wasm.I32Store {
-		f.pop(wasm.I32)
+		f.out = f.out.Tee(s.to).Op(op, 0).U32(offset + Base)
+		f.popAddress(offset, &f.read, markRead)
 		f.push(t)
-		f.out = f.out.Op(op, 0).U32(offset + Base)
 		return
 	}
 	f.pop(t)
-	f.pop(wasm.I32)
-	f.out = f.out.Set(s.of(t)).Tee(s.to).Get(s.of(t)).Op(op, 0).U32(offset + Base).
-		Get(s.to).I32(int32(offset)).Op(wasm.I32Add).Op(mark...)
+	f.out = f.out.Set(s.of(t)).Tee(s.to).Get(s.of(t)).Op(op, 0).U32(offset + Base)
+	f.popAddress(offset, &f.written, mark)
 }
+
+// popAddress marks the address of the access that was just written. One with a small offset marks its base instead,
+// so the fields of a struct or of a stack frame share one mark.
+func (f *function) popAddress(offset uint32, marked *[]int, marking wasm.Code) {
+	origin := f.top().origin
+	switch f.pop(wasm.I32); {
+	case offset > Overhang-8:
+		f.out = f.out.Get(f.spare.to).I32(int32(offset)).Op(wasm.I32Add).Op(marking...)
+	case !slices.Contains(*marked, origin):
+		if f.out = f.out.Get(f.spare.to).Op(marking...); origin != 0 && len(*marked) < maxLocals {
+			*marked = append(*marked, origin)
+		}
+	}
+}
+
+// addresses follows which values have been marked as addresses, since paths last met.
+type addresses struct {
+	// sets counts the times that each local has been set.
+	sets [maxLocals]int
+	// read and written hold origins.
+	read, written []int
+}
+
+func (a *addresses) originOf(local uint32, isSet bool) int {
+	if isSet {
+		a.sets[local]++
+	}
+	return 1 + int(local) + maxLocals*a.sets[local]
+}
+
+func (a *addresses) forgetMarks() { a.read, a.written = a.read[:0], a.written[:0] }
 
 // size makes the memory look full-grown.
 func (f *function) size(op byte) {
@@ -62,7 +96,7 @@ func (f *function) bulk(isCopy bool) {
 		Global(f.fuel()).Global(f.reserve()).Op(wasm.I64Add).I64(0).Op(wasm.I64LtS).If(trap)
 
 	if out = out.Get(to).I32(Base).Op(wasm.I32Add).Get(from); isCopy {
-		out = out.I32(Base).Op(wasm.I32Add).Get(length).Op(wasm.Prefixed, wasm.MemoryCopy, 0, 0)
+		out = out.I32(Base).Op(wasm.I32Add).Get(length).Op(wasm.Prefixed, wasm.MemoryCopy, 0, 0).Get(from).Op(markRead...)
 	} else {
 		out = out.Get(length).Op(wasm.Prefixed, wasm.MemoryFill, 0)
 	}

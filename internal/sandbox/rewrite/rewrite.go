@@ -5,16 +5,20 @@
 //   - fuel, which each instruction uses up;
 //   - a bound on the depth of calls that is reached before any engine's own;
 //   - a mark for each write to memory, so that the host can undo a call quickly;
+//   - marks for what is read and run, so that a call pays for the caches that it outgrows;
 //   - one form for every NaN, since processors make different ones.
 //
 // The limits and prices here decide what a block does. A change to one needs a new version of Harbor's rules.
 package rewrite
 
-import "harbor/internal/sandbox/wasm"
+import (
+	"harbor/chain"
+	"harbor/internal/sandbox/wasm"
+)
 
 // The limits of a module.
 const (
-	MaxModuleBytes = 16 << 20
+	MaxModuleBytes = chain.MaxModuleBytes
 
 	maxFunctions     = 20_000
 	maxFunctionBytes = 256 << 10
@@ -31,13 +35,13 @@ const (
 )
 
 // The memory of a rewritten module is Base bytes that the guest cannot address, and then its own MemoryBytes,
-// which never grow. A write sets to 1 the byte at its address >> CardShift, which is its card's mark. A write of
-// at most Overhang bytes marks only the card in which it starts.
+// which never grow. A write sets to 1 the byte at its address >> CardShift, which is its card's mark. A mark also
+// stands for the first Overhang bytes of the next card.
 const (
-	Base        = wasm.PageBytes
-	MemoryBytes = 32 << 20
+	Base        = 2 * wasm.PageBytes
+	MemoryBytes = 16 << 20
 	CardShift   = 10
-	Overhang    = 8
+	Overhang    = 256
 )
 
 // The globals that a rewritten module exports, and that the host sets before each call. A call's fuel is the sum of
@@ -48,8 +52,12 @@ const (
 	Stack   = "harbor:stack"
 )
 
-// SliceFuel is how much a guest uses before it yields, which takes about a millisecond. No result depends on it.
-const SliceFuel = 2_500_000
+// A guest gets its fuel in slices. Between two it yields, and looks whether it can still pay for its footprint.
+// Within one it may run a dozen times slower than its fuel says, so a slice is a sixteenth of what is left.
+const sliceShift, leastSlice, mostSlice = 4, 4096, 200_000
+
+// FirstSlice returns how much of a call's fuel the host puts in Fuel.
+func FirstSlice(fuel int64) int64 { return min(fuel>>sliceShift+leastSlice, mostSlice) }
 
 // StackRoom is what Stack starts from. A frame weighs one for each value that it could hold, which bounds the
 // native stack. It weighs at least minFrame, which keeps calls under the 2,000 frames of wazero's interpreter.
@@ -66,8 +74,9 @@ type Module struct {
 	Exports map[string]wasm.Signature
 	// Variables are the names under which the guest's own mutable globals are exported.
 	Variables []string
-	// DataEnd is the guest's address from which a new instance's memory is zero.
-	DataEnd int
+	// Data is what the host must put at the start of the guest's memory, before its main function runs.
+	Data []byte
+	Marks
 }
 
 // An Import is a function that a module needs.

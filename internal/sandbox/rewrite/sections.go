@@ -252,16 +252,17 @@ func (w *rewriter) codeSection(r *wasm.Reader) wasm.Code {
 	return out.Sized(w.refuelBody())
 }
 
+// dataSection leaves the data to the host. wazero would keep 9 MB for Go's thousands of segments, and write them all
+// into each new instance.
 func (w *rewriter) dataSection(r *wasm.Reader) wasm.Code {
-	count := r.Count(maxSegments, "segments of data")
-	out := wasm.Code{}.U32(count)
-	for range count {
+	for range r.Count(maxSegments, "segments of data") {
 		at, data := place(r), r.Sized()
-		w.DataEnd = max(w.DataEnd, int(at)+len(data))
-		wasm.Need(w.DataEnd <= MemoryBytes, "data lies outside its memory")
-		out = out.Op(0).I32(int32(at + Base)).Op(wasm.End).Sized(data)
+		end := int(at) + len(data)
+		wasm.Need(end <= MemoryBytes, "data lies outside its memory")
+		w.Data = append(w.Data, make([]byte, max(end-len(w.Data), 0))...)
+		copy(w.Data[at:], data)
 	}
-	return out
+	return wasm.Code{}.U32(0)
 }
 
 // nameSection keeps only the names of functions, for stack traces. Each trap copies some, so they are cut short.

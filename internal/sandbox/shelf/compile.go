@@ -93,6 +93,6 @@ func (s Shelf) Load(ctx context.Context, hash chain.Hash, options sandbox.Option
 	if _, err := s.Compile(ctx, hash, Limits{}); err != nil {
 		return nil, err
 	}
-	options.Cache = s.compiledPath(hash)
+	options.Cache, options.Reread = s.compiledPath(hash), func() ([]byte, error) { return s.Read(hash) }
 	return sandbox.Load(code, options)
 }

@@ -11,9 +11,6 @@ import (
 	"harbor/internal/sandbox/rewrite"
 )
 
-// cardFuel is the price of a card, since one store can make the host restore a whole one.
-const cardFuel = 500
-
 // A Host answers a guest's calls.
 type Host interface {
 	// Serve takes from fuel what the call costs. The arguments are the guest's own memory, and valid only until
@@ -44,13 +41,15 @@ func (p *Program) Run(r *Request) (fuel int64, err error) {
 	inbox := i.writable(uint64(p.image.inbox), uint64(abi.HeaderBytes+len(r.Input)))
 	copy(inbox[copy(inbox, abi.Bytes(&r.Header)):], r.Input)
 	i.host, i.arguments = r.Host, [...]uint64{uint64(r.Entry), uint64(r.Index), uint64(len(r.Input))}
-	if err = i.entry.CallWithStack(i, i.arguments[:]); err != nil {
+	err = i.entry.CallWithStack(i, i.arguments[:])
+	if i.payForFootprint(p.marks); err != nil {
 		err = i.explain(err)
 	}
 	if i.host = nil; i.fault != nil {
 		p.raise(i.fault)
 	}
-	if fuel = i.fuelLeft() - cardFuel*i.reset(); fuel < 0 && err == nil {
+	i.reset()
+	if fuel = i.fuelLeft(); fuel < 0 && err == nil {
 		err = &Trap{IsOutOfFuel: true, Reason: outOfFuel}
 	}
 	return max(fuel, 0), err
@@ -63,7 +62,7 @@ type instance struct {
 	image                *image
 	guest                api.Module
 	entry                api.Function
-	cards, memory        []byte
+	marks, cards, memory []byte
 	variables            []api.MutableGlobal
 	fuel, reserve, stack api.MutableGlobal
 	isStarting           bool
@@ -91,7 +90,7 @@ func (p *Program) instantiate() (*instance, error) {
 		return nil, err
 	}
 	i.entry = i.guest.ExportedFunction(callExport)
-	i.cards, i.memory = all.bytes[:rewrite.MemoryBytes>>rewrite.CardShift], all.bytes[rewrite.Base:]
+	i.marks, i.cards, i.memory = all.bytes[:p.marks.MarkBytes()], all.bytes[:rewrite.MemoryBytes>>rewrite.CardShift], all.bytes[rewrite.Base:]
 	global := func(name string) api.MutableGlobal { return i.guest.ExportedGlobal(name).(api.MutableGlobal) }
 	for _, name := range p.variables {
 		i.variables = append(i.variables, global(name))
@@ -102,7 +101,7 @@ func (p *Program) instantiate() (*instance, error) {
 
 func (i *instance) prepare(fuel int64) {
 	// Most calls need no more, and so never yield.
-	first := min(fuel, rewrite.SliceFuel)
+	first := rewrite.FirstSlice(fuel)
 	i.fuel.Set(uint64(first))
 	i.reserve.Set(uint64(fuel - first))
 	i.stack.Set(rewrite.StackRoom)
@@ -112,6 +111,11 @@ func (i *instance) prepare(fuel int64) {
 }
 
 func (i *instance) fuelLeft() int64 { return int64(i.fuel.Get() + i.reserve.Get()) }
+
+// payForFootprint follows each call. The guest only looks whether it could pay.
+func (i *instance) payForFootprint(layout rewrite.Marks) {
+	i.fuel.Set(i.fuel.Get() - uint64(layout.FootprintFuel(i.marks)))
+}
 
 // charge is for an import, and ends the call if its fuel has run out.
 func (i *instance) charge(fuel int64) {

@@ -30,6 +30,16 @@ func (m *mapping) Free() {
 	_, m.bytes = unix.Munmap(m.bytes), nil
 }
 
+// copyUsedPages copies into a new mapping, and leaves untouched the pages that stay zero.
+func copyUsedPages(to, from []byte) {
+	var zeros [4096]byte
+	for at := 0; at < len(from); at += len(zeros) {
+		if page := from[at:min(at+len(zeros), len(from))]; !bytes.Equal(page, zeros[:len(page)]) {
+			copy(to[at:], page)
+		}
+	}
+}
+
 // readable returns some of the guest's memory, by the arguments of an import.
 func (i *instance) readable(at, size uint64) []byte {
 	// The upper half of an i32 is undefined.
@@ -49,21 +59,21 @@ func (i *instance) writable(at, size uint64) []byte {
 	return space
 }
 
-// reset takes the instance back to the image, and returns how many cards it restored.
-func (i *instance) reset() (cards int64) {
+// reset takes the instance back to the image.
+func (i *instance) reset() {
+	clear(i.marks[len(i.cards):])
 	for index, variable := range i.variables {
 		variable.Set(i.image.variables[index])
 	}
 	for card, image := 0, i.image.memory; ; {
 		clean := bytes.IndexByte(i.cards[card:], 1)
 		if clean < 0 {
-			return cards
+			return
 		}
 		card += clean
 		from := card << rewrite.CardShift
 		for ; card < len(i.cards) && i.cards[card] == 1; card++ {
 			i.cards[card] = 0
-			cards++
 		}
 		written := i.memory[from:min(card<<rewrite.CardShift+rewrite.Overhang, rewrite.MemoryBytes)]
 		clear(written[copy(written, image[min(from, len(image)):]):])

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 
 	"github.com/tetratelabs/wazero"
@@ -21,9 +22,9 @@ import (
 
 const (
 	startExport, callExport = "_start", "harbor_call"
-	// startFuel is for the module's main function. The auction's takes a twentieth of it.
-	startFuel = 1_000_000_000
-	// maxIdle bounds the instances that are kept between calls, of up to 32 MiB each.
+	// startFuel is for the module's main function.
+	startFuel = 4_000_000_000
+	// maxIdle bounds the instances that are kept between calls, of up to 16 MiB each.
 	maxIdle = 8
 )
 
@@ -41,15 +42,22 @@ type Options struct {
 
 // A Program is a module that is ready for calls, from any number of goroutines.
 type Program struct {
-	runtime   wazero.Runtime
-	cache     wazero.CompilationCache
+	engine
 	compiled  wazero.CompiledModule
 	variables []string
+	marks     rewrite.Marks
 	image     image
 	onFault   func(error)
 
 	mutex sync.Mutex
 	idle  []*instance
+}
+
+// An engine holds the machine code, the image and the instances' memory, which are outside Go's heap.
+type engine struct {
+	runtime    wazero.Runtime
+	cache      wazero.CompilationCache
+	imageSpace *mapping
 }
 
 type image struct {
@@ -68,13 +76,15 @@ func Start(original []byte, options Options) (_ *Program, err error) {
 	if err := wasm.Catch(func() { checkInterface(module) }); err != nil {
 		return nil, err
 	}
-	p := &Program{variables: module.Variables, onFault: options.OnFault}
+	p := &Program{variables: module.Variables, marks: module.Marks, onFault: options.OnFault}
 	if err = p.compile(module, options); err == nil {
-		err = p.takeImage(module.DataEnd)
+		err = p.takeImage(module.Data)
 	}
 	if err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
+	// A node cannot tell when the last reader of an old block has done with the module before an upgrade.
+	runtime.AddCleanup(p, func(e engine) { _ = e.close() }, p.engine)
 	return p, nil
 }
 
@@ -107,28 +117,34 @@ func (p *Program) compile(module *rewrite.Module, options Options) (err error) {
 	return link(ctx, p.runtime, module.Imports)
 }
 
-func (p *Program) takeImage(dataEnd int) error {
+func (p *Program) takeImage(data []byte) error {
 	first, err := p.instantiate()
 	if err != nil {
 		return err
 	}
+	copyUsedPages(first.memory, data)
 	first.isStarting = true
 	first.prepare(startFuel)
 	if _, err = first.guest.ExportedFunction(startExport).Call(first); first.isStarting {
 		if err == nil {
 			return wasm.Refusal("its main function does not call cli.Main")
 		}
+		first.payForFootprint(p.marks)
 		if err = first.explain(err); first.fault != nil {
 			return first.fault
 		}
 		return wasm.Refusal("its main function does not reach cli.Main: " + err.Error())
 	}
 	written := (bytes.LastIndexByte(first.cards, 1)+1)<<rewrite.CardShift + rewrite.Overhang
-	p.image.memory = bytes.Clone(first.memory[:min(max(written, dataEnd), rewrite.MemoryBytes)])
+	if p.imageSpace, err = mapMemory(); err != nil {
+		return err
+	}
+	p.image.memory = p.imageSpace.bytes[:min(max(written, len(data)), rewrite.MemoryBytes)]
+	copyUsedPages(p.image.memory, first.memory[:len(p.image.memory)])
 	for _, variable := range first.variables {
 		p.image.variables = append(p.image.variables, variable.Get())
 	}
-	clear(first.cards)
+	clear(first.marks)
 	p.release(first)
 	return nil
 }
@@ -146,7 +162,7 @@ func (p *Program) take() *instance {
 	if err != nil {
 		p.raise(fault{err})
 	}
-	copy(i.memory, p.image.memory)
+	copyUsedPages(i.memory, p.image.memory)
 	i.reset()
 	return i
 }
@@ -163,14 +179,23 @@ func (p *Program) release(i *instance) {
 }
 
 // Close frees the program, once no call is under way. A later call is a fault of the node.
-func (p *Program) Close() (err error) {
+// A program that becomes unreachable is freed too.
+func (p *Program) Close() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.idle = nil; p.runtime != nil {
-		err = p.runtime.Close(context.Background())
+	p.idle = nil
+	return p.close()
+}
+
+func (e engine) close() (err error) {
+	if e.runtime != nil {
+		err = e.runtime.Close(context.Background())
 	}
-	if p.cache != nil {
-		err = errors.Join(err, p.cache.Close(context.Background()))
+	if e.imageSpace != nil {
+		e.imageSpace.Free()
+	}
+	if e.cache != nil {
+		err = errors.Join(err, e.cache.Close(context.Background()))
 	}
 	return err
 }

@@ -203,3 +203,15 @@ func TestALongCallLetsGoCollectGarbage(t *testing.T) {
 	})})
 	require.NoError(t, err)
 }
+
+func TestAProgramThatNobodyHoldsIsFreed(t *testing.T) {
+	p, err := Start(guestOf(ready, show(0, 0)), Options{})
+	require.NoError(t, err)
+	_, err = p.Run(&Request{Fuel: someFuel, Host: silent})
+	require.NoError(t, err)
+	guest := p.idle[0].guest
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		return guest.IsClosed()
+	}, time.Minute, 10*time.Millisecond)
+}

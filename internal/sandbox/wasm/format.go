@@ -95,6 +95,7 @@ const (
 	I32And     = 0x71
 	I32Or      = 0x72
 	I32ShrU    = 0x76
+	I64Popcnt  = 0x7b
 	I64Add     = 0x7c
 	I64Sub     = 0x7d
 	I64Mul     = 0x7e
@@ -102,10 +103,17 @@ const (
 	I64RemS    = 0x81
 	I64RemU    = 0x82
 	I64Or      = 0x84
+	I64ShrU    = 0x88
 	F32Ceil    = 0x8d
+	F32Sqrt    = 0x91
+	F32Div     = 0x95
 	F32Max     = 0x97
 	F64Ceil    = 0x9b
+	F64Sqrt    = 0x9f
+	F64Div     = 0xa3
 	F64Max     = 0xa5
+	I32Wrap    = 0xa7
+	I64ExtendS = 0xac
 	I64ExtendU = 0xad
 	F32Demote  = 0xb6
 	F64Promote = 0xbb
