@@ -27,6 +27,8 @@ type Destination struct {
 	Announced bool `json:"announced"`
 	// Told is the number of the last ruling that has been sent there.
 	Told uint64 `json:"told"`
+	// LastSent is the number of the transfer that carried the last decree.
+	LastSent uint64 `json:"last_sent"`
 	// Refusal is why a decree came back. It is sent again at RetryAt.
 	Refusal string     `json:"refusal,omitempty" max:"32"`
 	RetryAt chain.Time `json:"retry_at,omitzero"`
@@ -166,7 +168,7 @@ func (d *Destination) tell(bank *Context, news []chain.Decree) {
 		}
 		bank.post(new(decree.Transfer(port.Currency, port.Sent+1, d.Ledger)))
 		d.Told, d.Announced = max(d.Told, decree.Number), d.Announced || decree.Number == 0
-		d.Refusal, d.RetryAt = "", 0
+		d.LastSent, d.Refusal, d.RetryAt = port.Sent+1, "", 0
 	}
 }
 
@@ -195,7 +197,9 @@ func (c *Context) takeBack(t *chain.Transfer) {
 	if d.Refusal = t.Refusal; d.RetryAt == 0 {
 		d.RetryAt = c.Time.Add(decreeRetry)
 	}
-	if t.Refusal == ErrNoSuchLedger.code || t.Refusal == ErrCannotFreeze.code && !d.Allowed {
+	// The ledger may have launched since, so an allowance that is still on its way may yet be accepted.
+	isLast := t.Number == d.LastSent
+	if isLast && (t.Refusal == ErrNoSuchLedger.code || t.Refusal == ErrCannotFreeze.code && !d.Allowed) {
 		h.Destinations = slices.Delete(h.Destinations, at, at+1)
 	}
 	heraldCell.Set(c.bank(), h)

@@ -49,8 +49,16 @@ Any decree marks the currency as issued, and nothing leaves home before one has.
 A ledger on version 4 of the rules would take a decree for an arrival of nothing, and freeze nobody. No form of the transfer makes it refuse. So the provider sends decrees back until the
 destination's genesis, or a proof from its state, shows version 5. It asks for that proof only once an issuer wants the ledger, since a relay then brings a packet with every block.
 
+## Two mistakes in the first version
+
+- **Decrees could fill a whole queue.** Like fees, they were spared the rule that one origin fills at most half. An issuer that froze and unfroze while a destination was stopped then turned back
+  every other ledger's transfers to it. Treating them as transfers would let the issuer's own users hold up a freeze. So an origin's decrees now stop at three quarters.
+- **A destination could be dropped and allowed at once.** The home dropped a ledger when any decree came back as `destination_not_running`. If that ledger launched while the list was on its way,
+  the provider still accepted the allowance at the list's end. The currency could then go there, no freeze ever followed, and `forbid` failed. Now only the return of the last decree drops a ledger.
+
 ## Left out
 
 - **Seizing.** A holder can rely on its balance never being taken. An issuer that must replace frozen funds mints them anew.
 - **`Context.Mint`.** No application can make funds, and the audit can hold every minted unit to an operation that the issuer signed.
 - **A change of issuer.** That belongs to the account, whose keys can be replaced without a rule for each use.
+- **A bound on what waits for retired ledgers.** Decrees wait in the provider's state for a successor. If none comes, that line's queue keeps them for good, up to 32,768.

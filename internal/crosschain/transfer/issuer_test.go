@@ -187,8 +187,8 @@ func TestALedgerKnowsAllWhoAreFrozenBeforeItGetsTheCurrency(t *testing.T) {
 	require.Equal(t, frozenOn(usd, usd.ID()), frozenOn(w.quill, usd.ID()))
 }
 
-func TestAFreezeThatFindsAQueueFullIsSentAgain(t *testing.T) {
-	w, usd := newIssued(t, 0, 0)
+// fillQuillsQueue stops quill, and sends it decrees until the provider takes no more.
+func (w *world) fillQuillsQueue(usd *ledgertest.Ledger) {
 	w.must(usd, "alice", allow(w.quill.ID(), true))
 	// Each of the issuer's blocks freezes or unfreezes all of these anew.
 	churn := func(frozen bool) {
@@ -205,6 +205,11 @@ func TestAFreezeThatFindsAQueueFullIsSentAgain(t *testing.T) {
 		churn(usd.Head().Height%2 == 0)
 		return ledgertest.Ask(usd, app.OwnCurrency, struct{}{}).Destinations[1].Refusal == "destination_queue_full"
 	})
+}
+
+func TestAFreezeThatFindsAQueueFullIsSentAgain(t *testing.T) {
+	w, usd := newIssued(t, 0, 0)
+	w.fillQuillsQueue(usd)
 	w.must(usd, "alice", freeze(bob, true))
 	w.Run(20 * chain.Second)
 	w.quill.Stopped = false
@@ -284,4 +289,37 @@ func TestOneHookSeesEveryMovementButFeesAndReturns(t *testing.T) {
 		require.Equal(t, failure, w.fateOf(w.tessel, "carol", remit(w.quill, 2, amount, "")))
 		require.Equal(t, []app.Movement{{Kind: app.MoveArrival, Asset: 2, From: carol, To: bob, Amount: amount, Ledger: 2}}, seen)
 	}
+}
+
+func TestAnIssuersDecreesLeaveRoomInAQueueForOtherLedgers(t *testing.T) {
+	w, usd := newIssued(t, 0, 0)
+	w.fillQuillsQueue(usd)
+	sent := w.send(w.tessel, "alice", remit(w.quill, w.tessel.ID(), 1, ""))
+	w.Run(4 * chain.Second)
+	require.Empty(t, w.locate(sent).Refusal)
+}
+
+func TestALedgerThatLaunchesWhileItIsSentTheListHearsEveryFreeze(t *testing.T) {
+	w, usd := newIssued(t, 0, 0)
+	freezeMany(usd, 300)
+	w.Run(4 * chain.Second)
+	w.Do("alice", provider.Launch.With(w.NewLedger("shop")))
+	id := usd.ID() + 1
+	// The provider sends back the first part of the list. The rest, and the allowance, are on their way by then.
+	usd.Send("alice", allow(id, true))
+	w.Step()
+	usd.Relay(w.Provider)
+	usd.Cut = true
+	w.Step()
+	w.SendFromEach(func(validator string) chain.Operation {
+		return provider.Approve.With(provider.Approval{Validator: validator, Ledger: id})
+	})
+	w.Step()
+	usd.Cut = false
+	w.Run(20 * chain.Second)
+	require.Contains(t, ledgertest.Ask(w.Provider, transfer.AllowedQuery, transfer.LineRequest{Ledger: usd.ID()}), id)
+
+	w.must(usd, "alice", freeze(bob, true))
+	require.Len(t, frozenOn(w.Consumer("shop"), usd.ID()), 301)
+	w.must(usd, "alice", allow(id, false))
 }
