@@ -63,6 +63,7 @@ The records are in `signed/` and not beside the keys, because `signing/` may be 
 | The first start | The votes, the lock, the closing and any loss are merged into the record. Renaming `votes` to `voted` comes last, so a crash repeats the merge |
 | The old files are a restored backup | Their change time is later than their modification time, so the record counts as a copy. A plain `cp -r` was [noticed only later](forgotten-votes.md#homes-of-03) |
 | The disk is full | At first no node started, so none could prune. Now the node gets a session that answers only `Recall`. It prunes as it opens its disk, fails before its first link, and the next start takes over the votes |
+| The disk is full, and nothing is old enough to prune | Release 0.3.0 went on in the room that its files had taken ahead, up to 2 MiB each. So `votes` gives that room back, and the record takes 24 KiB of it. Using `pruned.reserve` would have left no room to prune later |
 | The operator goes back to 0.3.0 | It finds its marker without `whole`, takes its data for lost, and waits under R4 |
 | The operator upgrades again | Only 0.3.0 makes a file called `votes`, so that is merged too. A record never moves back |
 | The data is wiped while a rollback is possible | 0.3.0 may have signed from that folder, so the record counts as a copy |

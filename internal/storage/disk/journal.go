@@ -139,6 +139,11 @@ func (j *Journal) Reset() error {
 	return j.change(0, func() error { return j.file.Truncate(0) })
 }
 
+// Trim gives back the room that Append has taken ahead.
+func (j *Journal) Trim() error {
+	return j.change(j.size, func() error { return j.file.Truncate(j.size) })
+}
+
 func (j *Journal) change(size int64, write func() error) error {
 	if j.failed != nil {
 		return j.failed

@@ -31,6 +31,10 @@ func Past(fs disk.FS) (_ *signer.Memory, err error) {
 	if err != nil {
 		return nil, err
 	}
+	// That release ran on a full disk in the room that this file had taken ahead. The signer's record needs it now.
+	if err := errors.Join(old.journal.Trim(), old.Close()); err != nil {
+		return nil, err
+	}
 	m := &old.memory
-	return &signer.Memory{Position: m.Position, Statements: m.Statements, Opening: m.Opening, Lock: m.Lock, Voted: len(m.Blocks) > 0}, old.Close()
+	return &signer.Memory{Position: m.Position, Statements: m.Statements, Opening: m.Opening, Lock: m.Lock, Voted: len(m.Blocks) > 0}, nil
 }
