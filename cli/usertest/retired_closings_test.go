@@ -14,6 +14,7 @@ import (
 
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
+	"harbor/internal/host/signed"
 	"harbor/internal/host/supervisor"
 )
 
@@ -53,14 +54,29 @@ func (sh shell) retireUnclosed() {
 	sh.retire("quill")
 }
 
-// haltBetweenBlocks lets quill's lease run out. If it lost its quorum during a round, v0 and v1 could be left with
-// a lock on the next block, and would then rightly never close it.
+// haltBetweenBlocks lets quill's lease run out, and leaves v2 and v3 held. If it lost its quorum during a round, v0 and v1
+// could be left with a lock on the next block, and would then rightly never close it.
 func (sh shell) haltBetweenBlocks() {
+	require.NoError(sh, devnet.Control(sh.home, "v3").Hold(sh.Context(), "quill"))
 	sh.control(supervisor.Control.PauseRelay, "quill")
-	sh.await("quill has halted", func() bool {
-		v0, v1, v2 := sh.report("v0"), sh.report("v1"), sh.report("v2")
-		return v0.Halted && v1.Halted && v2.Halted && v0.Height == v1.Height && v1.Height == v2.Height
+	third := devnet.Control(sh.home, "v2")
+	// A block that was stamped within the lease may still be in its round. Then v2 must come back to finish it.
+	sh.await("no lock is left", func() bool {
+		require.NoError(sh, third.Release(sh.Context(), "quill"))
+		sh.await("quill has halted", func() bool {
+			v0, v1, v2 := sh.report("v0"), sh.report("v1"), sh.report("v2")
+			return v0.Halted && v1.Halted && v2.Halted && v0.Height == v1.Height && v1.Height == v2.Height
+		})
+		require.NoError(sh, third.Hold(sh.Context(), "quill"))
+		return !sh.isLocked("v0") && !sh.isLocked("v1")
 	})
+}
+
+// isLocked reports whether a validator has a lock above its newest block of quill.
+func (sh shell) isLocked(validator string) bool {
+	newest := sh.report(validator).Height
+	lock := signed.Inspect(devnet.ValidatorHome(sh.home, validator), 1).Lock
+	return lock != nil && lock.Height > newest
 }
 
 // seeingOnly returns a user who reaches no node of quill but one validator's.
