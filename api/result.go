@@ -106,7 +106,15 @@ func ParseProvenResult(m *harborv1.ProvenResult) (*chain.ProvenResult, error) {
 func Transaction(tx *chain.Tx, arguments func(chain.Operation) []byte) *harborv1.Transaction {
 	m := &harborv1.Transaction{
 		Id: tx.ID.String(), Sender: tx.Sender.String(), ExpiryMs: uint64(tx.Guard.Expiry),
-		MaxFee: tx.MaxFee, Memo: tx.Memo, Raw: tx.Raw,
+		MaxFee: tx.MaxFee, Memo: tx.Memo, Raw: tx.Raw, Proposal: tx.Proposal,
+	}
+	if tx.Payer != nil {
+		m.Payer = tx.Payer.String()
+	}
+	if tx.Seals != nil {
+		for _, key := range tx.Keys(chain.AsSender) {
+			m.Keys = append(m.Keys, key.String())
+		}
 	}
 	if tx.After != nil {
 		m.After = tx.After.String()

@@ -78,7 +78,7 @@ func (a *Application) Reaction(t *chain.Transfer) func(*Context, chain.Transfer)
 	return a.arrive
 }
 
-// Operation returns the operation of a kind, or nil. Every application has SendTransfer, PayAsset, Sponsor and an issuer's.
+// Operation returns the operation of a kind, or nil. Every application has SendTransfer, PayAsset, Sponsor, an issuer's and those on an account's keys.
 func (a *Application) Operation(kind string) AnyOperation {
 	for _, operation := range a.Operations {
 		if operation.Kind() == kind {
@@ -106,7 +106,7 @@ func (a *Application) AllQueries() []AnyQuery {
 	return slices.Concat(commonQueries, a.Queries)
 }
 
-var commonQueries = []AnyQuery{Balance, Supply, Assets, TraceTransfer, FeeCredit, OwnCurrency, Bans}
+var commonQueries = []AnyQuery{Balance, Supply, Assets, TraceTransfer, FeeCredit, OwnCurrency, Bans, AccountKeys, ProposedIntent}
 
 // IsCommon reports whether every application has a query. No version of an application changes such a query's answers.
 func IsCommon(query AnyQuery) bool { return slices.Contains(commonQueries, query) }

@@ -87,7 +87,7 @@ func (c *Context) CheckEvent(event chain.Event) error {
 		c.Rules >= AssetRules && slices.Contains(assetEvents, event.Kind),
 		c.Rules >= chain.FairRules && (event.Kind == chain.EventMemo || event.Kind == chain.EventSponsored),
 		c.Rules >= chain.StrictRules && event.Kind == chain.EventHasMemo,
-		c.Rules >= chain.ProvenRules && slices.Contains(issuerEvents, event.Kind):
+		c.Rules >= chain.ProvenRules && (slices.Contains(issuerEvents, event.Kind) || slices.Contains(keyEvents, event.Kind)):
 		return fmt.Errorf("events of kind %q are the ledger's own", event.Kind)
 	case len(event.Kind) == 0 || len(event.Kind) > 32 || len(event.Subject) > 128 || event.Amount > chain.MaxAmount:
 		return errors.New("an event needs a kind of 1 to 32 bytes, a subject of at most 128 and an amount below 2^53")

@@ -1,10 +1,7 @@
 package app
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/sha256"
-	"math/big"
 
 	"harbor/chain"
 	"harbor/internal/sandbox/abi"
@@ -12,9 +9,6 @@ import (
 )
 
 // The node does these for a module, in which one check of a signature would take most of a transaction's fuel.
-
-// The work of checking a signature, besides that of hashing its message.
-const ed25519Work, p256Work = 60, 100
 
 // SHA256 hashes a message. It costs what a read of that size does.
 func (v *View) SHA256(message []byte) chain.Hash {
@@ -32,7 +26,7 @@ func (v *View) VerifyEd25519(key, message, signature []byte) bool {
 		_, isValid := guest.Call(abi.VerifyEd25519, key, message, signature)
 		return isValid
 	}
-	v.Spend(ed25519Work)
+	v.Spend(chain.Ed25519Work)
 	v.spend(len(message))
 	return len(key) == len(chain.PublicKey{}) && len(signature) == len(chain.Signature{}) &&
 		chain.PublicKey(key).VerifyMessage(message, chain.Signature(signature))
@@ -46,13 +40,6 @@ func (v *View) VerifyP256(key, message, signature []byte) bool {
 		_, isValid := guest.Call(abi.VerifyP256, key, message, signature)
 		return isValid
 	}
-	v.Spend(p256Work)
-	return verifyP256(key, v.SHA256(message), signature)
-}
-
-func verifyP256(key []byte, digest chain.Hash, signature []byte) bool {
-	const half = 32
-	point, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), key)
-	return err == nil && len(signature) == 2*half &&
-		ecdsa.Verify(point, digest[:], new(big.Int).SetBytes(signature[:half]), new(big.Int).SetBytes(signature[half:]))
+	v.Spend(chain.P256Work)
+	return chain.VerifyP256(key, v.SHA256(message), signature)
 }

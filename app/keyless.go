@@ -34,14 +34,17 @@ func (r *Run) Serve(a *Application) *Run {
 	state := NewUnmeteredView(r.store, Namespace, Moment{})
 	r.hasCredits = state.Rules >= chain.FairRules && state.HasFeeCredits()
 	r.hasBans = state.Rules >= chain.ProvenRules && everBanned.Get(state.bank())
+	r.hasRekeyed = HasRekeyed(state)
 	return r
 }
 
-// IsKeyless reports whether an account is one of Harbor's or the application's own, which no key controls.
-// It is false before version 3 of Harbor's rules.
+// IsKeyless reports whether an account is one of Harbor's or the application's own, which no key controls, or a
+// shared one that has no keys on this ledger. It is false before version 3 of Harbor's rules.
 func (c *Context) IsKeyless(account chain.Address) bool {
 	isOwn := c.run.application.IsKeyless
-	return c.Rules >= chain.FairRules && (IsHarbors(account) || isOwn != nil && isOwn(&c.View, account))
+	// A module cannot read the bank, so there the node counts an uninvited account among its own.
+	isHarbors := IsHarbors(account) || !guest.IsInside && IsUninvited(&c.View, account)
+	return c.Rules >= chain.FairRules && (isHarbors || isOwn != nil && isOwn(&c.View, account))
 }
 
 // CheckPayee refuses an account in which a user's payment would be lost. That is any without a key but
@@ -59,6 +62,7 @@ func errNoKey(account chain.Address) error {
 
 // arrive runs OnArrival. An account without a key may receive a transfer only if OnArrival passes it on.
 func (a *Application) arrive(c *Context, t chain.Transfer) error {
+	c.takeInvitation(&t)
 	refusal, held := c.CheckPayee(t.To), uint64(0)
 	if refusal != nil {
 		held = c.AssetBalance(t.To, t.Asset)

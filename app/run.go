@@ -23,6 +23,8 @@ type Run struct {
 	application *Application
 	// hasCredits is false only while no account has fee credit.
 	hasCredits bool
+	// hasRekeyed is false only while every key controls its own account.
+	hasRekeyed bool
 	// hasBans is false only if no issuer has ever frozen or paused anything here.
 	hasBans bool
 	// unmetered and currency are set by books.

@@ -61,6 +61,9 @@ func (c *Context) Send(from chain.Address, r Remittance) (number uint64, _ error
 		}
 		r.Asset = port.Currency
 	}
+	if err := c.checkInvitation(port.Currency, from, &r); err != nil {
+		return 0, err
+	}
 	if err := c.permit(MoveDeparture, r.Asset, from, r.To, r.Amount, r.Ledger); err != nil {
 		return 0, err
 	}
@@ -107,7 +110,10 @@ var PayAsset = NewOperation("harbor-pay", func(c *Context, p AssetPayment) error
 	return c.TransferAsset(c.Sender, p.To, p.Asset, p.Amount)
 }).SinceRules(AssetRules).Spending(func(v *View, p AssetPayment) uint64 { return v.ownPart(p.Asset, p.Amount) })
 
-var commonOperations = []AnyOperation{SendTransfer, PayAsset, Sponsor, Mint, Redeem, Freeze, Pause, Allow}
+var commonOperations = []AnyOperation{
+	SendTransfer, PayAsset, Sponsor, Mint, Redeem, Freeze, Pause, Allow,
+	CreateAccount, SetKeys, OpenInvited, Grant, Revoke, Propose, Approve,
+}
 
 // checkFree refuses the ledger's own currency, unless the application has an operation that is marked
 // FreeingFunds, as payments.Pay is.

@@ -27,7 +27,7 @@ func (p Port) succession() chain.Succession {
 
 // IsInheritance reports whether a key belongs to a ledger's dealings with others, which only a successor keeps.
 func IsInheritance(key []byte) bool {
-	return bytes.HasPrefix(key, []byte(BankNamespace)) && !bytes.HasPrefix(key, []byte(balancePrefix)) && string(key) != supplyKey && !IsCredit(key)
+	return bytes.HasPrefix(key, []byte(BankNamespace)) && !bytes.HasPrefix(key, []byte(balancePrefix)) && string(key) != supplyKey && !IsCredit(key) && !IsOfKeys(key)
 }
 
 // An Inheritance checks those entries of a first state, which anyone may have made. It is for programs
@@ -44,10 +44,7 @@ var errNotInheritance = errors.New("it is nothing that the bank would write")
 // Add refuses an entry that the bank could not read.
 func (in *Inheritance) Add(key, value []byte) (err error) {
 	in.entries++
-	is := func(space *keySpace, keyBytes int) bool {
-		rest, within := bytes.CutPrefix(key, []byte(BankNamespace+space.prefix))
-		return within && len(rest) == keyBytes
-	}
+	is := func(space *keySpace, keyBytes int) bool { return space.holds(key, keyBytes) }
 	switch {
 	case is(portCell.entries.keySpace, 0):
 		in.port, err = codec.Decode[Port](value)

@@ -1,28 +1,81 @@
 package chain
 
 import (
+	"bytes"
 	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/sha256"
+	"encoding/base64"
+	"math/big"
+	"slices"
 )
 
-// An AccountKey is a public key that signs transactions: 32 bytes of Ed25519.
+// An AccountKey is a public key that signs transactions: 32 bytes of Ed25519, or an uncompressed point of P-256 in 65.
 type AccountKey = Bytes
 
-// AddressOf returns the account that a key controls on every ledger.
+const (
+	p256KeyBytes = 65
+	// p256Tag comes before such a key in what is hashed for its address.
+	p256Tag = 2
+)
+
+// AddressOf returns the account that a key controls on every ledger. A keychain names the key by that too.
 func AddressOf(key AccountKey) Address {
-	digest := sha256.Sum256(append([]byte{byte(SchemeEd25519)}, key...))
+	if len(key) == len(PublicKey{}) {
+		return PublicKey(key).Address()
+	}
+	digest := sha256.Sum256(append([]byte{p256Tag}, key...))
 	return Address(digest[:])
 }
 
-// A Seal is one key's signature on a transaction.
+// A Seal is one key's signature on a transaction. One of P-256 is r and then s, in 32 bytes each.
 type Seal struct {
-	Key       AccountKey
+	Key       AccountKey `max:"65"`
 	Signature Signature
+	// Assertion is set if the key is a passkey, which signs the digest only as a part of it.
+	Assertion *Assertion
+}
+
+// An Assertion is what WebAuthn has a passkey sign: its authenticatorData, and the browser's clientDataJSON.
+type Assertion struct {
+	Authenticator Bytes `max:"256"`
+	Client        Bytes `max:"512"`
+}
+
+func (s *Seal) isEd25519() bool { return len(s.Key) == len(PublicKey{}) }
+
+func (s *Seal) isWellFormed() bool {
+	return len(s.Key) == p256KeyBytes || s.isEd25519() && s.Assertion == nil
 }
 
 // Verify reports whether the seal is its key's on a digest.
 func (s *Seal) Verify(digest Hash) bool {
-	return len(s.Key) == len(PublicKey{}) && PublicKey(s.Key).Verify(digest, s.Signature)
+	switch a := s.Assertion; {
+	case s.isEd25519():
+		return a == nil && PublicKey(s.Key).Verify(digest, s.Signature)
+	case a == nil:
+		return VerifyP256(s.Key, sha256.Sum256(digest[:]), s.Signature[:])
+	default:
+		client := sha256.Sum256(a.Client)
+		return a.isOf(digest) && VerifyP256(s.Key, sha256.Sum256(slices.Concat(a.Authenticator, client[:])), s.Signature[:])
+	}
+}
+
+// isOf reports whether a user was present, and was asked to sign a digest. WebAuthn fixes how clientDataJSON
+// begins, so that no JSON need be parsed. The site is not checked, since only its own can use a passkey.
+func (a *Assertion) isOf(digest Hash) bool {
+	const shortest, flags, userPresent = 37, 32, 1
+	opening := `{"type":"webauthn.get","challenge":"` + base64.RawURLEncoding.EncodeToString(digest[:]) + `"`
+	return len(a.Authenticator) >= shortest && a.Authenticator[flags]&userPresent != 0 && bytes.HasPrefix(a.Client, []byte(opening))
+}
+
+// VerifyP256 checks an ECDSA signature on a message's SHA-256.
+func VerifyP256(key []byte, hash Hash, signature []byte) bool {
+	const half = len(Signature{}) / 2
+	point, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), key)
+	return err == nil && len(signature) == 2*half &&
+		ecdsa.Verify(point, hash[:], new(big.Int).SetBytes(signature[:half]), new(big.Int).SetBytes(signature[half:]))
 }
 
 // AccountKey returns the public key. With Seal, it lets a key in memory stand wherever one in a key service can.

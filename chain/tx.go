@@ -1,13 +1,11 @@
 package chain
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"harbor/codec"
@@ -29,13 +27,22 @@ type Scheme uint8
 // The schemes of this format version.
 const (
 	SchemeEd25519 Scheme = 1
+	// SchemeAccount came with ProvenRules. Such a transaction names its sender, and the keys come with their signatures.
+	SchemeAccount Scheme = 2
 	SchemeExpiry  Scheme = 1
 )
 
-// A Signer is who sends and pays for a transaction.
+// A Signer is who sends a transaction. Under SchemeAccount, Key is the account's address and then zeros.
 type Signer struct {
 	Scheme Scheme    `json:"scheme"`
 	Key    PublicKey `json:"key"`
+}
+
+// AccountSigner returns the signer of SchemeAccount.
+func AccountSigner(account Address) Signer {
+	signer := Signer{Scheme: SchemeAccount}
+	copy(signer.Key[:], account[:])
+	return signer
 }
 
 // A Guard keeps a transaction from applying twice. There is no nonce: a ledger remembers an id
@@ -56,7 +63,7 @@ type Operation struct {
 
 // A TxBody is the signed part of a transaction. Its operations succeed or fail together.
 //
-// For speed, package blockstore reads and writes this layout by hand, and its tests fail if the two differ.
+// To store it in less room, package blockstore takes one of SchemeEd25519 apart by hand, and its tests fail if the two differ.
 type TxBody struct {
 	Version uint8    `json:"version"`
 	Ledger  LedgerID `json:"ledger_id"`
@@ -69,15 +76,29 @@ type TxBody struct {
 	After      *TxID       `json:"after,omitempty"`
 	Memo       string      `json:"memo,omitempty" max:"256"`
 	Operations []Operation `json:"operations" max:"16"`
+	// Payer bears the fee in place of the sender. It and Proposal need SchemeAccount.
+	Payer *Address `json:"payer,omitempty" codec:"added"`
+	// Proposal, unless 0, is the sender's proposal of these operations, whose approvals count beside the signatures.
+	Proposal uint64 `json:"proposal,omitempty" codec:"added"`
 }
 
-// A Tx is a parsed transaction. Its bytes are its body's and then the signature.
+// A Tx is a parsed transaction. Its bytes are its body's and then the signature, or the seals.
 type Tx struct {
 	TxBody
 	Raw    []byte
 	ID     TxID
 	Sender Address
 	digest Hash
+	// Seals is nil under SchemeEd25519.
+	Seals *Seals
+}
+
+// FeePayer returns the account that bears the fee.
+func (tx *Tx) FeePayer() Address {
+	if tx.Payer != nil {
+		return *tx.Payer
+	}
+	return tx.Sender
 }
 
 // A TxID names a transaction: six bytes of its expiry, then 26 of the digest that was signed.
@@ -92,36 +113,18 @@ func SignTx(network Hash, key PrivateKey, body TxBody) (*Tx, error) {
 	return ParseTx(network, append(raw, signature[:]...))
 }
 
-// NewTx fills in the version, the signer and the schemes of body. The transaction has no signature yet.
-func NewTx(network Hash, key PublicKey, body TxBody) (*Tx, error) {
-	body.Signer = Signer{Scheme: SchemeEd25519, Key: key}
-	return ParseTx(network, append(body.encode(), make([]byte, len(Signature{}))...))
+// NewTx fills in the version, the signer and the guard's scheme of body. The transaction has no signature yet.
+func NewTx(network Hash, signer Signer, body TxBody) (*Tx, error) {
+	trailer := make([]byte, len(Signature{}))
+	if body.Signer = signer; signer.Scheme == SchemeAccount {
+		trailer = new(Seals).trailer()
+	}
+	return ParseTx(network, append(body.encode(), trailer...))
 }
 
 func (b *TxBody) encode() []byte {
 	b.Version, b.Guard.Scheme = FormatVersion, SchemeExpiry
 	return txCodec.Append(make([]byte, 0, 160), b)
-}
-
-// Digest returns what the sender signs.
-func (tx *Tx) Digest() Hash { return tx.digest }
-
-// WithSeal returns a copy of the transaction that has the sender's signature.
-func (tx *Tx) WithSeal(seal Seal) (*Tx, error) {
-	if !bytes.Equal(seal.Key, tx.Signer.Key[:]) {
-		return nil, fmt.Errorf("only the key of %v signs this transaction", tx.Sender)
-	}
-	return tx.withTrailer(seal.Signature[:]), nil
-}
-
-// Unsigned returns a copy of the transaction that has zeros for its signature.
-func (tx *Tx) Unsigned() *Tx { return tx.withTrailer(make([]byte, len(Signature{}))) }
-
-// withTrailer returns a copy of the transaction in which other bytes follow the body.
-func (tx *Tx) withTrailer(trailer []byte) *Tx {
-	other := *tx
-	other.Raw = slices.Concat(tx.Body(), trailer)
-	return &other
 }
 
 // ParseTx decodes a transaction, which keeps raw. It does not check the signature.
@@ -174,11 +177,26 @@ func nameAll(batch *hashBatch, prefix []byte, txs []*Tx) {
 }
 
 func (tx *Tx) name(digest Hash, sender Address) {
+	if tx.Seals != nil {
+		sender = Address(tx.Signer.Key[:])
+	}
 	tx.digest, tx.Sender, tx.ID = digest, sender, newTxID(tx.Guard.Expiry, digest)
 }
 
 // Body returns the bytes that are signed, from which the id follows.
-func (tx *Tx) Body() []byte { return tx.Raw[:len(tx.Raw)-len(Signature{})] }
+func (tx *Tx) Body() []byte { return tx.Raw[:bodySize(tx.Raw)] }
+
+// bodySize is 0 or less if there is no room for a body. The signer's scheme follows the version and the ledger's id.
+func bodySize(raw []byte) int {
+	scheme := 2
+	for scheme < len(raw) && raw[scheme-1] >= 0x80 {
+		scheme++
+	}
+	if scheme < len(raw) && Scheme(raw[scheme]) == SchemeAccount {
+		return bodyBeforeSeals(raw)
+	}
+	return len(raw) - len(Signature{})
+}
 
 // txsPerAllocation bounds what a list of malformed transactions can make a node allocate.
 const txsPerAllocation = 256
@@ -195,7 +213,7 @@ var txCodec = codec.For[TxBody]()
 func (s *txSpace) decode(raw []byte) (*Tx, error) {
 	tx := &s.tx
 	tx.Raw, tx.Operations = raw, s.operations[:0]
-	size := len(raw) - len(Signature{})
+	size := bodySize(raw)
 	switch {
 	case len(raw) > MaxTxBytes:
 		return nil, fmt.Errorf("the transaction has %d bytes, over the limit of %d", len(raw), MaxTxBytes)
@@ -208,7 +226,7 @@ func (s *txSpace) decode(raw []byte) (*Tx, error) {
 		return nil, fmt.Errorf("the transaction has a %w", err)
 	}
 	switch {
-	case tx.Signer.Scheme != SchemeEd25519 || tx.Guard.Scheme != SchemeExpiry:
+	case tx.Signer.Scheme != SchemeEd25519 && tx.Signer != AccountSigner(Address(tx.Signer.Key[:])) || tx.Guard.Scheme != SchemeExpiry:
 		return nil, errors.New("the transaction has an unknown kind of signer or replay guard")
 	case len(tx.Operations) == 0:
 		return nil, errors.New("the transaction has no operation")
@@ -216,6 +234,23 @@ func (s *txSpace) decode(raw []byte) (*Tx, error) {
 		return nil, errors.New("the transaction's expiry is not a time")
 	case tx.MaxFee > MaxAmount:
 		return nil, fmt.Errorf("the transaction's fee is over the limit of %d", MaxAmount)
+	case tx.Signer.Scheme == SchemeAccount:
+		return tx.withSealsFrom(size)
+	case tx.Payer != nil || tx.Proposal != 0:
+		return nil, errors.New("the transaction has a payer or a proposal, and so must name its sender")
+	}
+	return tx, nil
+}
+
+func (tx *Tx) withSealsFrom(offset int) (_ *Tx, err error) {
+	if sender := Address(tx.Signer.Key[:]); sender.IsZero() || tx.Payer != nil && (tx.Payer.IsZero() || *tx.Payer == sender) {
+		return nil, errors.New("the transaction's sender or payer is nobody, or they are the same")
+	}
+	if tx.Seals, err = decodeSeals(tx.Raw[offset:]); err != nil {
+		return nil, err
+	}
+	if tx.Payer == nil && len(tx.Seals[AsPayer].List) > 0 {
+		return nil, errors.New("the transaction has a payer's signature, and names no payer")
 	}
 	return tx, nil
 }
@@ -236,28 +271,6 @@ func txDigest(network Hash, body []byte) Hash {
 }
 
 func txPrefix(network Hash) []byte { return append(labelled("tx"), network[:]...) }
-
-// Signed returns the transaction's signature, ready to check.
-func (tx *Tx) Signed() Signed {
-	return Signed{tx.Signer.Key, tx.digest, Signature(tx.Raw[len(tx.Raw)-len(Signature{}):])}
-}
-
-// VerifyTxs checks the signatures of txs and returns the indexes of the bad ones, in order.
-func VerifyTxs(txs []*Tx) (bad []int) { return VerifyTxsSkipping(txs, theNext) }
-
-// VerifyTxsSkipping is VerifyTxs for a caller to whom one bad signature condemns those that follow it,
-// such as the rest of a message. After each bad one it goes on from the later index that resume gives.
-func VerifyTxsSkipping(txs []*Tx, resume func(bad int) int) (bad []int) {
-	all := signatureLists.Get().(*[]Signed)
-	defer signatureLists.Put(all)
-	*all = (*all)[:0]
-	for _, tx := range txs {
-		*all = append(*all, tx.Signed())
-	}
-	return forgeries(*all, anyKeys, resume)
-}
-
-var signatureLists = sync.Pool{New: func() any { return new([]Signed) }}
 
 // Expiry returns the time of the last block that may hold the transaction.
 func (id TxID) Expiry() Time { return Time(binary.BigEndian.Uint64(id[:]) >> 16) }

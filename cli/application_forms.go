@@ -66,7 +66,7 @@ func builtInForm(kind string) (schema.Type, bool) {
 
 // signChecked signs the draft while it checks its operations. With --sign-only there may be no node in reach.
 // Then the transaction is unchecked, and `harbor tx send` checks it.
-func (s *sending) signChecked(ctx context.Context, ledger *client.Ledger, key signingKey) (_ *chain.Tx, isChecked bool, _ error) {
+func (s *sending) signChecked(ctx context.Context, ledger *client.Ledger, key client.Signer) (_ *chain.Tx, isChecked bool, _ error) {
 	if s.isDescribed {
 		tx, err := s.sign(ctx, ledger, key)
 		return tx, true, err

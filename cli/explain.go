@@ -21,7 +21,7 @@ var failureAdvice = map[*app.Failure]string{
 	app.ErrStateFull:         "the ledger's state is at its size limit, so it takes nothing new; its validators can raise that with `harbor consumer upgrade --state-limit`",
 	app.ErrStateCost:         "the state that it adds costs more than it allows; raise --max-fee, and see the price in `harbor consumer show`",
 	app.ErrTransfersFull:     "too many transfers wait for the provider; see `harbor status`, and try again later",
-	app.ErrNoKey:             "nobody holds a key for that account, so the funds would be lost; to refund a deposit, pay the `from` of its `deposit` in `harbor events`",
+	app.ErrNoKey:             "nobody holds a key for that account, so the funds would be lost; a shared account must first come to this ledger with `harbor account invite`; to refund a deposit, pay the `from` of its `deposit` in `harbor events`",
 	app.ErrNotFound:          "something that it names does not exist; check the names",
 	app.ErrNotAllowed:        "the ledger's rules do not allow it for this sender, or not now",
 
@@ -30,6 +30,14 @@ var failureAdvice = map[*app.Failure]string{
 	app.ErrNotIssuer:       "only the currency's issuer may do that; `harbor asset show` names it, if there is one",
 	app.ErrOverCap:         "the supply would pass the currency's cap; see `harbor asset show`",
 	app.ErrNotAllowedThere: "the currency's issuer has not allowed it on that ledger; see `harbor asset allow`",
+
+	app.ErrOverBudget:       "that is more than the session key may still spend; see `harbor account show`",
+	app.ErrTooManySessions:  "the account has as many session keys as it may; end one with `harbor account revoke`",
+	app.ErrNotOfficer:       "that key is none of the account's on this ledger; see `harbor account show`",
+	app.ErrNoProposal:       "that proposal has been carried out, withdrawn or outlived; see `harbor account show`",
+	app.ErrTooManyProposals: "that key has as many open proposals as it may; end one with `harbor account approve --withdraw`",
+	app.ErrAccountExists:    "the account is open on this ledger already; see `harbor account show`",
+	app.ErrNotInvited:       "no invitation with the account's present keys has reached this ledger; run `harbor account invite`",
 
 	items.ErrTaken:        "an item with that id has been minted before; choose another id",
 	items.ErrNoItem:       "that item was never minted, or was burned; check the id",
@@ -76,6 +84,7 @@ var refusalAdvice = map[string]string{
 	"unknown_sender":    "pay that account something on this ledger first, or open it with `harbor sponsor add`",
 	"fee_too_low":       "fund or sponsor the sender, or raise --max-fee; a holder without funds can still undelegate all that it has with a validator",
 	"invalid_operation": "check the arguments against `harbor app show`",
+	"not_authorized":    "see the account's keys with `harbor account show`",
 	"pool_full":         "try again shortly",
 	"after_failed":      "look up the transaction that --after names, with `harbor tx show`",
 	"halted":            "see `harbor status`",

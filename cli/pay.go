@@ -33,7 +33,7 @@ batch is refused, unless it has another --memo.`,
 	to, amount := command.Flags().String("to", "", "the `account` to pay: a key's name or an address"), new(uint64)
 	command.Flags().Var(number{amount, 1}, "amount", "how much to pay")
 	batch := command.Flags().String("batch", "", "pay each row of this CSV `file` of accounts and amounts")
-	single := []string{"to", "amount", "sign-only", "dry-run", "after", "expires-at"}
+	single := []string{"to", "amount", "sign-only", "dry-run", "propose", "after", "expires-at"}
 	command.PreRun = func(command *cobra.Command, _ []string) {
 		if !command.Flags().Changed("batch") {
 			console.Require(command, "to", "amount")

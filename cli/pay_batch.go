@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ import (
 type batchRun struct {
 	*sending
 	path, asset string
-	key         signingKey
+	key         signedSender
 	ledger      *client.Ledger
 	pay         func(to chain.Address, amount uint64) chain.Operation
 	order       payouts.Order
@@ -97,7 +98,7 @@ func (r *batchRun) prepare(ctx context.Context, ledger string) (err error) {
 	if r.key, err = r.sending.key(); err != nil {
 		return err
 	}
-	if err := r.completeDraft(nil); err != nil {
+	if err := cmp.Or(r.completeDraft(nil), r.nameParties(r.key)); err != nil {
 		return err
 	}
 	if r.ledger, err = r.p.ledger(ctx, ledger); err != nil {
@@ -180,7 +181,7 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 			return nil, payouts.ErrInvalidRow
 		}
 		r.draft.Operations = []chain.Operation{pay}
-		return client.SignWith(ctx, r.ledger.Domain(), r.key.signer, r.draft)
+		return client.SignWith(ctx, r.ledger.Domain(), r.key.keys[0], r.draft)
 	}, func() {
 		if report := r.report(0); report.Paid < report.Rows {
 			r.p.Progress("%s of %s rows are paid.", console.Amount(uint64(report.Paid)), console.Amount(uint64(report.Rows)))
@@ -193,27 +194,33 @@ func (r *batchRun) checkFunds(ctx context.Context, unpaid []*payouts.Payment, fe
 	if r.draft.MaxFee < fee {
 		return fmt.Errorf("the ledger's fee is %d, so raise --max-fee", fee)
 	}
-	credit, err := client.Query(ctx, r.ledger, app.FeeCredit, app.BalanceRequest{Account: r.order.From})
+	type purse struct {
+		name    string
+		account chain.Address
+		asset   chain.Asset
+	}
+	rows, fees := purse{r.from, r.order.From, r.order.Asset}, purse{cmp.Or(r.payer, r.from), cmp.Or(r.draft.Payer, r.order.From), r.order.Currency}
+	credit, err := client.Query(ctx, r.ledger, app.FeeCredit, app.BalanceRequest{Account: fees.account})
 	if err != nil {
 		return err
 	}
-	fees := min(fee, chain.MaxAmount/uint64(len(unpaid))+1) * uint64(len(unpaid))
-	needed := map[chain.Asset]uint64{r.order.Currency: fees - min(fees, credit.Value)}
+	allFees := min(fee, chain.MaxAmount/uint64(len(unpaid))+1) * uint64(len(unpaid))
+	needed := map[purse]uint64{fees: allFees - min(allFees, credit.Value)}
 	for _, payment := range unpaid {
-		needed[r.order.Asset] += payment.Amount
+		needed[rows] += payment.Amount
 	}
-	for _, asset := range slices.Compact([]chain.Asset{r.order.Asset, r.order.Currency}) {
+	for _, p := range slices.Compact([]purse{rows, fees}) {
 		var name string
-		if asset != r.order.Currency {
+		if p.asset != r.order.Currency {
 			name = r.asset
 		}
-		held, err := transfers.Balance(ctx, r.ledger, r.order.From, asset)
+		held, err := transfers.Balance(ctx, r.ledger, p.account, p.asset)
 		if err != nil {
 			return err
 		}
-		if held.Value < needed[asset] {
+		if held.Value < needed[p] {
 			return fmt.Errorf("the unpaid rows need %s with their fees, and %s holds %s, so fund it first",
-				describeFunds(needed[asset], name), r.from, console.Amount(held.Value))
+				describeFunds(needed[p], name), p.name, console.Amount(held.Value))
 		}
 	}
 	return nil

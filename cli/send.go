@@ -23,8 +23,11 @@ type sending struct {
 	after   string
 	expiry  string
 	draft   client.Draft
-	// signOnly means that nothing is sent. It is set in a dry run too.
-	signOnly, dryRun bool
+	parties
+	printsSigned, dryRun, proposes bool
+	proposeFor                     time.Duration
+	// signOnly is set by each of those three. It means that the operations do not run now.
+	signOnly bool
 	// isDescribed means that the operations were written by the ledger's own description.
 	isDescribed bool
 }
@@ -33,29 +36,29 @@ type sending struct {
 func (p *program) sending(command *cobra.Command) *sending {
 	s := &sending{p: p, command: command}
 	flags := command.Flags()
-	flags.StringVar(&s.from, "from", "", "the `name` of the key that signs")
+	flags.StringVar(&s.from, "from", "", "the `account` that sends: the name of a key or of a shared account, or an address")
+	s.define(flags)
 	flags.StringVar(&s.draft.Memo, "memo", "", "public `text` to save with the transaction")
 	flags.StringVar(&s.after, "after", "", "run only after the transaction with this `id` has succeeded")
 	flags.DurationVar(&s.draft.Lifetime, "expires-in", client.DefaultLifetime, "how long the transaction stays valid, at most 2m")
 	flags.StringVar(&s.expiry, "expires-at", "", "the `time` at which it expires, such as 2027-03-01T12:00:00Z; it is valid for the two minutes before")
 	command.MarkFlagsMutuallyExclusive("expires-in", "expires-at")
 	flags.Var(number{&s.draft.MaxFee, 0}, "max-fee", "the highest fee to accept (default the ledger's fee, and its price for the state that this is likely to add)")
-	flags.BoolVar(&s.signOnly, "sign-only", false, "print the signed transaction, for harbor tx send, and do not send it")
-	flags.BoolFunc("dry-run", dryRunUsage, func(text string) (err error) {
-		s.dryRun, err = strconv.ParseBool(text)
-		s.signOnly = s.dryRun
-		return err
-	})
+	s.holdingFlag(&s.printsSigned, "sign-only", "print the signed transaction, for harbor tx send, and do not send it")
+	s.holdingFlag(&s.dryRun, "dry-run", dryRunUsage)
+	s.holdingFlag(&s.proposes, "propose", "only propose this to the --from account's other keys, for harbor account approve")
+	flags.DurationVar(&s.proposeFor, "propose-for", defaultProposalPeriod, "how long a proposal stays open, at most 720h")
 	command.MarkFlagsMutuallyExclusive("sign-only", "dry-run")
 	return s
 }
 
-// key returns the key that signs.
-func (s *sending) key() (signingKey, error) {
-	if s.from == "" {
-		return signingKey{}, errors.New("--from is missing; name the key that signs, one of `harbor keys list`")
-	}
-	return s.p.signingKey(s.from, s.dryRun)
+// holdingFlag defines a flag with which the operations do not run now.
+func (s *sending) holdingFlag(value *bool, name, usage string) {
+	s.command.Flags().BoolFunc(name, usage, func(text string) (err error) {
+		*value, err = strconv.ParseBool(text)
+		s.signOnly = s.printsSigned || s.dryRun || s.proposes
+		return err
+	})
 }
 
 // send signs the operations, waits for their verified receipt and prints it. Summary says what they
@@ -69,9 +72,9 @@ func (s *sending) send(ctx context.Context, ledgerName, summary string, operatio
 }
 
 // submit is send for a command that has more to do before it prints. With --sign-only it prints the
-// signed transaction, and with --dry-run a preview. Then it returns no receipt.
+// signed transaction, with --dry-run a preview, and with --propose the proposal. Then it returns no receipt.
 func (s *sending) submit(ctx context.Context, ledgerName string, operations ...chain.Operation) (*client.Receipt, error) {
-	key, err := s.key()
+	sender, err := s.key()
 	if err != nil {
 		return nil, err
 	}
@@ -82,23 +85,42 @@ func (s *sending) submit(ctx context.Context, ledgerName string, operations ...c
 	if err != nil {
 		return nil, err
 	}
-	tx, isChecked, err := s.signChecked(ctx, ledger, key)
+	if s.proposes {
+		sender, err = s.wrapInProposal(ctx, ledger, sender)
+	}
+	if err == nil {
+		err = s.nameParties(sender)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if s.dryRun {
+	return s.dispatch(ctx, ledger, sender.keys[0])
+}
+
+// dispatch signs the finished draft, and does with it what the flags ask.
+func (s *sending) dispatch(ctx context.Context, ledger *client.Ledger, key client.Signer) (*client.Receipt, error) {
+	tx, isChecked, err := s.signChecked(ctx, ledger, key)
+	switch {
+	case err != nil:
+		return nil, err
+	case s.dryRun:
 		return nil, s.p.preview(ctx, ledger, tx)
-	}
-	if s.signOnly {
+	case s.printsSigned:
 		return nil, s.p.printSigned(ledger.Name(), tx, isChecked)
 	}
-	return s.p.transact(ctx, ledger, tx)
+	receipt, err := s.p.transact(ctx, ledger, tx)
+	if err == nil && s.proposes {
+		return nil, s.printProposal(receipt)
+	}
+	return receipt, err
 }
 
 func (s *sending) completeDraft(operations []chain.Operation) error {
 	switch {
 	case s.draft.Lifetime <= 0 || s.draft.Lifetime > chain.MaxTxLifetime.Std():
 		return fmt.Errorf("--expires-in must be above zero and at most %v; to sign for later, use --expires-at", chain.MaxTxLifetime)
+	case s.command.Flags().Changed("propose-for") && !s.proposes:
+		return errors.New("--propose-for needs --propose")
 	case len(s.draft.Memo) > chain.MaxMemoBytes:
 		return fmt.Errorf("--memo has %d bytes, over the limit of %d; shorten it", len(s.draft.Memo), chain.MaxMemoBytes)
 	case !utf8.ValidString(s.draft.Memo):
@@ -127,18 +149,18 @@ func (s *sending) completeDraft(operations []chain.Operation) error {
 // offlineAfter is how long --sign-only waits for a node to tell it the fee.
 const offlineAfter = 2 * time.Second
 
-func (s *sending) sign(ctx context.Context, ledger *client.Ledger, key signingKey) (*chain.Tx, error) {
+func (s *sending) sign(ctx context.Context, ledger *client.Ledger, key client.Signer) (*chain.Tx, error) {
 	switch {
 	case s.command.Flags().Changed("max-fee"):
-	case !s.signOnly:
-		return ledger.Sign(ctx, key.signer, s.draft)
+	case !s.printsSigned && !s.dryRun:
+		return ledger.Sign(ctx, key, s.draft)
 	default:
 		s.draft.MaxFee = s.likelyFee(ctx, ledger)
 	}
 	if s.dryRun {
-		return client.Unsigned(ledger.Domain(), key.public, s.draft)
+		return client.Unsigned(ledger.Domain(), key.AccountKey(), s.draft)
 	}
-	return client.SignWith(ctx, ledger.Domain(), key.signer, s.draft)
+	return client.SignWith(ctx, ledger.Domain(), key, s.draft)
 }
 
 func (s *sending) likelyFee(ctx context.Context, ledger *client.Ledger) uint64 {

@@ -20,7 +20,7 @@ import (
 )
 
 func (p *program) txCommand() *cobra.Command {
-	return console.Group("tx", "Look up a transaction, or send any", p.txShowCommand(), p.txInspectCommand(), p.txSendCommand(), p.txCallCommand())
+	return console.Group("tx", "Look up a transaction, or send any", p.txShowCommand(), p.txInspectCommand(), p.txSignCommand(), p.txSendCommand(), p.txCallCommand())
 }
 
 // A signedTx is what --sign-only prints. The fields before Bytes repeat what it holds, for a reader.
@@ -141,6 +141,8 @@ type txReport struct {
 	Height     uint64          `json:"height,omitempty"`
 	Failure    string          `json:"failure,omitempty"`
 	Sender     chain.Address   `json:"sender,omitzero"`
+	Payer      *chain.Address  `json:"payer,omitempty"`
+	Proposal   uint64          `json:"proposal,omitempty"`
 	Memo       string          `json:"memo,omitempty"`
 	Operations []operationText `json:"operations,omitempty"`
 	Receipt    *client.Receipt `json:"receipt,omitempty"`
@@ -205,7 +207,7 @@ On a retired ledger, unknown comes at once, with the last block that is proven n
 		}
 		if found.Receipt != nil {
 			report.Height, report.Failure = found.Receipt.Height, found.Receipt.Failure
-			report.Sender, report.Memo = found.Tx.Sender, found.Tx.Memo
+			report.Sender, report.Payer, report.Proposal, report.Memo = found.Tx.Sender, found.Tx.Payer, found.Tx.Proposal, found.Tx.Memo
 			// Without the application's code the arguments are null, rather than a node's word.
 			application, _ := p.applicationOf(ctx, ledger, (*client.Ledger).DescribeUnverified)
 			// The sender chose what a builder's marshalers are given, and they may recurse or loop on it.
@@ -242,6 +244,12 @@ func (r *txReport) describe(w io.Writer, book addressBook) {
 	}
 	console.Row(w, "Block", fmt.Sprintf("%d of %s, at %v", r.Height, r.Ledger, r.Receipt.Time))
 	console.Row(w, "Sender", book.name(r.Sender))
+	if r.Payer != nil {
+		console.Row(w, "Payer", book.name(*r.Payer))
+	}
+	if r.Proposal != 0 {
+		console.Row(w, "Proposal", r.Proposal)
+	}
 	if r.Memo != "" {
 		console.Row(w, "Memo", r.Memo)
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -23,6 +24,10 @@ type inspection struct {
 	Ledger     string             `json:"ledger"`
 	LedgerID   chain.LedgerID     `json:"ledger_id"`
 	Sender     chain.Address      `json:"sender"`
+	Keys       []chain.Address    `json:"signed_by"`
+	Payer      *chain.Address     `json:"payer,omitempty"`
+	PayerKeys  []chain.Address    `json:"payer_signed_by,omitempty"`
+	Proposal   uint64             `json:"proposal,omitempty"`
 	ValidFrom  chain.Time         `json:"valid_from"`
 	Expiry     chain.Time         `json:"expiry"`
 	MaxFee     uint64             `json:"max_fee"`
@@ -48,7 +53,7 @@ func (p *program) txInspectCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "inspect FILE",
 		Short: "Decode a transaction that was signed with --sign-only",
-		Long: `Decode a transaction that was signed with --sign-only, and check its signature. FILE may be - for standard input.
+		Long: `Decode a transaction that was signed with --sign-only, and check its signatures. FILE may be - for standard input.
 No node is shown the transaction. To see what it would do, run "harbor tx send FILE --dry-run".`,
 		Example: "  harbor tx inspect payment.json",
 		Args:    console.Arguments("FILE"),
@@ -61,6 +66,7 @@ No node is shown the transaction. To see what it would do, run "harbor tx send F
 		tx := file.tx
 		report := inspection{
 			ID: tx.ID, Ledger: file.ledger.Name(), LedgerID: tx.Ledger, Sender: tx.Sender,
+			Keys: tx.Keys(chain.AsSender), Payer: tx.Payer, PayerKeys: tx.Keys(chain.AsPayer), Proposal: tx.Proposal,
 			ValidFrom: client.ValidFrom(tx.ID), Expiry: tx.Guard.Expiry, MaxFee: tx.MaxFee, After: tx.After, Memo: tx.Memo,
 			Operations: p.decodeOperations(command.Context(), file.ledger, tx.Operations),
 		}
@@ -73,6 +79,14 @@ func (r *inspection) describe(w io.Writer, book addressBook) {
 	console.Row(w, "Id", r.ID)
 	console.Row(w, "Ledger", fmt.Sprintf("%s (id %d)", r.Ledger, r.LedgerID))
 	console.Row(w, "Sender", book.name(r.Sender))
+	console.Row(w, "Signed by", joinNames(r.Keys, book.name))
+	if r.Payer != nil {
+		console.Row(w, "Payer", book.name(*r.Payer))
+		console.Row(w, "Signed by", cmp.Or(joinNames(r.PayerKeys, book.name), "no key of the payer yet"))
+	}
+	if r.Proposal != 0 {
+		console.Row(w, "Proposal", r.Proposal)
+	}
 	console.Row(w, "Valid", fmt.Sprintf("from %v to %v", r.ValidFrom, r.Expiry))
 	console.Row(w, "Highest fee", console.Amount(r.MaxFee))
 	if r.After != nil {

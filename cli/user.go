@@ -19,7 +19,7 @@ func (p *program) userCommands() []*cobra.Command {
 	return []*cobra.Command{
 		p.statusCommand(), p.payCommand(), p.balanceCommand(), p.transferCommand(), p.txCommand(), p.queryCommand(),
 		p.eventsCommand(), p.historyCommand(), p.receiptCommand(), p.itemCommand(), p.loanCommand(),
-		p.appCommand(), p.sponsorCommand(), p.assetCommand(),
+		p.appCommand(), p.sponsorCommand(), p.accountCommand(), p.assetCommand(),
 		p.stakeCommand(), p.consumerCommand(), p.settingsCommand(), p.evidenceCommand(),
 	}
 }

@@ -30,6 +30,17 @@ type Draft struct {
 	// Expiry, unless zero, takes the place of Lifetime. However far ahead it is, a block can hold the
 	// transaction only in the chain.MaxTxLifetime before it.
 	Expiry chain.Time
+
+	// The rest need version 5 of Harbor's rules. docs/accounts.md explains them.
+
+	// Account is the sender, if that is not the signing key's own account. Cosigners sign for it beside that key.
+	Account   chain.Address
+	Cosigners []Signer
+	// Proposal is the number under which the account's other keys have approved these operations and this memo.
+	Proposal uint64
+	// Payer bears the fee. PayerSigners sign for it, unless it does so later, with Cosign.
+	Payer        chain.Address
+	PayerSigners []Signer
 }
 
 // Sign is SignWith for a key that answers at once.
@@ -44,23 +55,56 @@ func SignWith(ctx context.Context, domain chain.Domain, key Signer, draft Draft)
 		return nil, err
 	}
 	signedAt.Add(tx.ID, time.Now())
-	seal, err := sealOf(ctx, key, tx.Digest())
-	if err != nil {
+	if tx, err = Cosign(ctx, tx, chain.AsSender, append([]Signer{key}, draft.Cosigners...)...); err != nil {
 		return nil, err
 	}
-	return tx.WithSeal(seal)
+	return Cosign(ctx, tx, chain.AsPayer, draft.PayerSigners...)
 }
 
-// Unsigned returns the transaction that a key would sign for a draft.
+// Cosign returns the transaction with more signatures for its sender or its payer. Its id stays the same.
+func Cosign(ctx context.Context, tx *chain.Tx, party chain.Party, keys ...Signer) (*chain.Tx, error) {
+	for _, key := range keys {
+		seal, err := sealOf(ctx, key, tx.Digest(party))
+		if err == nil {
+			tx, err = tx.WithSeal(party, seal)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return tx, nil
+}
+
+// Unsigned returns the transaction that a key would sign for a draft, with zeros for the signatures. The key may
+// be nil if the draft names its Account. A preview then takes that account's consent for granted.
 func Unsigned(domain chain.Domain, key chain.AccountKey, draft Draft) (*chain.Tx, error) {
 	body, err := draft.body(domain.Ledger)
 	if err != nil {
 		return nil, err
 	}
-	if len(key) != len(chain.PublicKey{}) {
-		return nil, fmt.Errorf("a public key has 32 bytes, not %d", len(key))
+	tx, err := chain.NewTx(domain.Network, draft.signer(key), *body)
+	if err == nil && key != nil && tx.Seals != nil {
+		tx, err = tx.WithSeal(chain.AsSender, chain.Seal{Key: key})
 	}
-	return chain.NewTx(domain.Network, chain.PublicKey(key), *body)
+	for party, signers := range [][]Signer{chain.AsSender: draft.Cosigners, chain.AsPayer: draft.PayerSigners} {
+		for i := 0; err == nil && i < len(signers); i++ {
+			tx, err = tx.WithSeal(chain.Party(party), chain.Seal{Key: signers[i].AccountKey()})
+		}
+	}
+	return tx, err
+}
+
+// signer chooses the plain scheme wherever that will do, since it is smaller and every ledger takes it.
+func (draft *Draft) signer(key chain.AccountKey) chain.Signer {
+	if key == nil {
+		return chain.AccountSigner(draft.Account)
+	}
+	own := chain.AddressOf(key)
+	isAlone := cmp.Or(draft.Account, own) == own && len(draft.Cosigners) == 0 && draft.Proposal == 0 && draft.Payer.IsZero()
+	if isAlone && len(key) == len(chain.PublicKey{}) {
+		return chain.Signer{Scheme: chain.SchemeEd25519, Key: chain.PublicKey(key)}
+	}
+	return chain.AccountSigner(cmp.Or(draft.Account, own))
 }
 
 func (draft *Draft) body(ledger chain.LedgerID) (*chain.TxBody, error) {
@@ -73,11 +117,15 @@ func (draft *Draft) body(ledger chain.LedgerID) (*chain.TxBody, error) {
 	case len(draft.Operations) > chain.MaxOperations:
 		return nil, fmt.Errorf("a transaction has at most %d operations, not %d", chain.MaxOperations, len(draft.Operations))
 	}
-	return &chain.TxBody{
+	body := &chain.TxBody{
 		Ledger: ledger,
 		Guard:  chain.Guard{Expiry: cmp.Or(draft.Expiry, chain.TimeOf(time.Now().Add(lifetime))), Salt: rand.Uint32()},
-		MaxFee: draft.MaxFee, After: draft.After, Memo: draft.Memo, Operations: draft.Operations,
-	}, nil
+		MaxFee: draft.MaxFee, After: draft.After, Memo: draft.Memo, Operations: draft.Operations, Proposal: draft.Proposal,
+	}
+	if !draft.Payer.IsZero() {
+		body.Payer = &draft.Payer
+	}
+	return body, nil
 }
 
 // signedAt holds when this process signed its latest transactions. Nobody knew their ids before, so each is a nonce,

@@ -4,9 +4,14 @@ import (
 	"bytes"
 	"context"
 	"crypto"
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
 	"crypto/rand"
+	"encoding/asn1"
+	"errors"
 	"fmt"
+	"math/big"
 
 	"harbor/chain"
 )
@@ -18,12 +23,17 @@ type Signer interface {
 	Seal(ctx context.Context, digest chain.Hash) (chain.Seal, error)
 }
 
-// NewSigner adapts an Ed25519 key in the form that libraries for key services and hardware modules give it.
+// NewSigner adapts a key of Ed25519 or P-256, in the form that libraries for key services and hardware modules give it.
 func NewSigner(key crypto.Signer) (Signer, error) {
-	if public, is := key.Public().(ed25519.PublicKey); is {
+	switch public := key.Public().(type) {
+	case ed25519.PublicKey:
 		return outsideKey{key, chain.AccountKey(public)}, nil
+	case *ecdsa.PublicKey:
+		if point, err := public.Bytes(); err == nil && public.Curve == elliptic.P256() {
+			return outsideKey{key, point}, nil
+		}
 	}
-	return nil, fmt.Errorf("a %T cannot sign transactions; use an Ed25519 key", key.Public())
+	return nil, fmt.Errorf("this %T cannot sign transactions; use a key of Ed25519 or P-256", key.Public())
 }
 
 type outsideKey struct {
@@ -46,9 +56,23 @@ func (k outsideKey) Seal(ctx context.Context, digest chain.Hash) (chain.Seal, er
 }
 
 func (k outsideKey) sign(digest chain.Hash, into *chain.Signature) error {
-	signature, err := k.private.Sign(rand.Reader, digest[:], crypto.Hash(0))
-	copy(into[:], signature)
-	return err
+	if len(k.public) == ed25519.PublicKeySize {
+		signature, err := k.private.Sign(rand.Reader, digest[:], crypto.Hash(0))
+		copy(into[:], signature)
+		return err
+	}
+	encoded, err := crypto.SignMessage(k.private, rand.Reader, digest[:], crypto.SHA256)
+	if err != nil {
+		return err
+	}
+	const half = len(into) / 2
+	var signature struct{ R, S *big.Int }
+	if _, err := asn1.Unmarshal(encoded, &signature); err != nil || max(signature.R.BitLen(), signature.S.BitLen()) > 8*half {
+		return errors.New("its signature is not one of P-256 in ASN.1")
+	}
+	signature.R.FillBytes(into[:half])
+	signature.S.FillBytes(into[half:])
+	return nil
 }
 
 // sealOf checks what a key elsewhere has signed. A node would only say that the transaction is for another network.

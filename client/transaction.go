@@ -18,7 +18,7 @@ type Transaction struct {
 	// Status is proven and final if it is api.StatusSucceeded, StatusFailed, StatusExpired, StatusUndone or StatusVoid.
 	// StatusPending and StatusUnknown are the word of a few nodes. StatusUnchecked becomes succeeded or undone.
 	Status string
-	// Receipt and Tx are set, and proven, if the transaction is saved.
+	// Receipt and Tx are set, and proven, if the transaction is saved. Only which keys made Tx.Seals is a node's word.
 	Receipt *Receipt
 	Tx      *chain.Tx
 	// Arguments is a node's unproven reading of each operation, or null. With the application's code,

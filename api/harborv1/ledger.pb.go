@@ -1289,8 +1289,14 @@ type Transaction struct {
 	After      string                 `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
 	Memo       string                 `protobuf:"bytes,6,opt,name=memo,proto3" json:"memo,omitempty"`
 	Operations []*Operation           `protobuf:"bytes,7,rep,name=operations,proto3" json:"operations,omitempty"`
-	// The signed bytes, from which a verifier derives all of the above.
-	Raw           []byte `protobuf:"bytes,8,opt,name=raw,proto3" json:"raw,omitempty"`
+	// The signed bytes, from which a verifier derives all the other fields.
+	Raw []byte `protobuf:"bytes,8,opt,name=raw,proto3" json:"raw,omitempty"`
+	// Set if another account than the sender bears the fee.
+	Payer string `protobuf:"bytes,9,opt,name=payer,proto3" json:"payer,omitempty"`
+	// The addresses of the keys that signed for the sender. Empty in a plain transaction, which has the sender's own.
+	Keys []string `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The sender's proposal that the transaction carries out, or 0.
+	Proposal      uint64 `protobuf:"varint,11,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1379,6 +1385,27 @@ func (x *Transaction) GetRaw() []byte {
 		return x.Raw
 	}
 	return nil
+}
+
+func (x *Transaction) GetPayer() string {
+	if x != nil {
+		return x.Payer
+	}
+	return ""
+}
+
+func (x *Transaction) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Transaction) GetProposal() uint64 {
+	if x != nil {
+		return x.Proposal
+	}
+	return 0
 }
 
 type Operation struct {
@@ -4754,7 +4781,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\tR\x06status\x128\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x16.harbor.v1.TransactionR\vtransaction\x12/\n" +
 	"\x06result\x18\x03 \x01(\v2\x17.harbor.v1.ProvenResultR\x06result\x120\n" +
-	"\x05block\x18\x04 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\"\xdd\x01\n" +
+	"\x05block\x18\x04 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\"\xa3\x02\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\tR\x06sender\x12\x1b\n" +
@@ -4765,7 +4792,11 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\a \x03(\v2\x14.harbor.v1.OperationR\n" +
 	"operations\x12\x10\n" +
-	"\x03raw\x18\b \x01(\fR\x03raw\"F\n" +
+	"\x03raw\x18\b \x01(\fR\x03raw\x12\x14\n" +
+	"\x05payer\x18\t \x01(\tR\x05payer\x12\x12\n" +
+	"\x04keys\x18\n" +
+	" \x03(\tR\x04keys\x12\x1a\n" +
+	"\bproposal\x18\v \x01(\x04R\bproposal\"F\n" +
 	"\tOperation\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12%\n" +
 	"\x0earguments_json\x18\x02 \x01(\tR\rargumentsJson\"R\n" +

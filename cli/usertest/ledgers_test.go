@@ -119,7 +119,7 @@ func giveBadInput(sh shell) {
 		"events --ledger quill --after yesterday":                 "not a cursor",
 		`tx call pay {"amout":1} --ledger quill --from alice`:     `field "amout": there is no such field; their form is {"to": address, "amount": uint64}`,
 		"events --ledger quill --after 999999:1@1":                "past the newest block",
-		"query weather --ledger tessel":                           "it has balance, supply, harbor-assets, harbor-transfer, harbor-credit, harbor-currency, harbor-frozen, item, items",
+		"query weather --ledger tessel":                           "it has balance, supply, harbor-assets, harbor-transfer, harbor-credit, harbor-currency, harbor-frozen, harbor-account, harbor-proposal, item, items",
 		"evidence submit " + sh.file(`{"first": 1}`):              "not evidence",
 		"receipt verify " + os.DevNull:                            "not a receipt",
 	} {

@@ -34,6 +34,7 @@ func (m *model) checkProviderShown() {
 	m.checkTipsShown()
 	m.checkEndingsShown()
 	m.checkNoIssuerShown()
+	m.checkOwnKeyShown()
 	require.Empty(m.t, ask(m, m.network.Provider, provider.ModulesQuery, provider.LedgersRequest{}).Ledgers, "every ledger of the model is native")
 	for _, query := range provider.Application.AllQueries() {
 		require.True(m.t, m.asked[query.Name()], "the model does not cover the query %s", query.Name())
@@ -45,6 +46,17 @@ func (m *model) checkNoIssuerShown() {
 	require.Nil(m.t, ask(m, m.network.Provider, app.OwnCurrency, struct{}{}).Issue)
 	require.Empty(m.t, ask(m, m.network.Provider, app.Bans, app.Ban{Asset: 1}).Frozen)
 	require.Empty(m.t, ask(m, m.network.Provider, transfer.AllowedQuery, transfer.LineRequest{Ledger: 1}))
+}
+
+// checkOwnKeyShown holds since no account of the model changes its keys.
+func (m *model) checkOwnKeyShown() {
+	alice := ledgertest.Address("alice")
+	require.Equal(m.t, ledgertest.Keychain(1, "alice"), ask(m, m.network.Provider, app.AccountKeys, app.BalanceRequest{Account: alice}).Keychain)
+	m.network.Provider.Read(app.Namespace, func(v *app.View) {
+		_, err := app.ProposedIntent.Answer(v, app.ProposalID{Account: alice, Number: 1})
+		require.ErrorIs(m.t, err, app.ErrNoProposal)
+	})
+	m.asked[app.ProposedIntent.Name()] = true
 }
 
 func (m *model) checkTipsShown() {

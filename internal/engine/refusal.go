@@ -36,6 +36,7 @@ const (
 	RefusedExpired       = "expired"
 	RefusedExpiryTooFar  = "expiry_too_far"
 	RefusedUnknownSender = "unknown_sender"
+	RefusedUnauthorized  = "not_authorized"
 	RefusedFee           = "fee_too_low"
 	RefusedOperation     = "invalid_operation"
 	RefusedAfter         = "after_failed"
@@ -60,7 +61,7 @@ var refusalCodes = []struct {
 	{ledger.ErrWrongLedger, RefusedLedger}, {ledger.ErrExpired, RefusedExpired},
 	{ledger.ErrExpiryTooFar, RefusedExpiryTooFar}, {ledger.ErrFeeTooLow, RefusedFee},
 	{ledger.ErrUnknownSender, RefusedUnknownSender}, {ledger.ErrOperation, RefusedOperation},
-	{ledger.ErrPastLease, RefusedHalted},
+	{ledger.ErrPastLease, RefusedHalted}, {ledger.ErrUnauthorized, RefusedUnauthorized},
 }
 
 // RefusalCode returns the code for the reason why no block can hold a transaction.

@@ -34,6 +34,7 @@ type Gate struct {
 	hints   *app.Hints
 	// hasCredits is false if no account has fee credit.
 	hasCredits bool
+	authority  authority
 }
 
 // OpenGate takes the newest state, for a next block at about the time of clock. The caller closes it.
@@ -42,7 +43,8 @@ func (m *Machine) OpenGate(clock chain.Time) *Gate {
 	view := app.NewUnmeteredView(version, app.Namespace, head.Moment())
 	return &Gate{
 		Head: head, machine: m, version: version, view: view, hasCredits: view.HasFeeCredits(),
-		latest: max(clock, head.Time+1).Add(head.Settings.ClockAllowance),
+		authority: authority{head: head, view: view, hasRekeyed: app.HasRekeyed(view)},
+		latest:    max(clock, head.Time+1).Add(head.Settings.ClockAllowance),
 	}
 }
 
@@ -60,7 +62,7 @@ func (g *Gate) Prefetch(senders []chain.Address) {
 	g.version.Prefetch(g.hints.Take())
 }
 
-// A Pledge is the part of its sender's balance that a transaction may take. It is zero for one that pays
+// A Pledge is the part of its fee payer's balance that a transaction may take. It is zero for one that pays
 // nothing, since that can be saved whatever else the sender does.
 type Pledge struct {
 	// Amount is the fee, and what the operations say that they spend.
@@ -83,6 +85,9 @@ func (g *Gate) Admit(tx *chain.Tx) (pledge Pledge, err error) {
 }
 
 func (g *Gate) admit(tx *chain.Tx) (Pledge, error) {
+	if _, err := g.authority.judge(tx); err != nil {
+		return Pledge{}, err
+	}
 	watched := g.machine.rules.Watch.take()
 	defer watched.release()
 	g.decoder.reset()
@@ -96,9 +101,11 @@ func (g *Gate) admit(tx *chain.Tx) (Pledge, error) {
 	}
 	amount := charge
 	for _, step := range decoded.steps {
-		amount += step.Spends(g.view)
+		if tx.Payer == nil {
+			amount += step.Spends(g.view)
+		}
 	}
-	return g.pledge(tx.Sender, charge, amount), nil
+	return g.pledge(tx.FeePayer(), charge, amount), nil
 }
 
 // pledge counts only the charge of a transaction that overspends. That one will fail, and must not hold up
@@ -112,8 +119,11 @@ func (g *Gate) pledge(sender chain.Address, charge, amount uint64) Pledge {
 }
 
 // Renew brings up to date the pledge of a transaction that an earlier gate admitted, and reports whether
-// its fee can still be paid.
+// its keys still count and its fee can still be paid.
 func (g *Gate) Renew(tx *chain.Tx, pledge *Pledge) bool {
+	if _, err := g.authority.judge(tx); err != nil {
+		return false
+	}
 	charge := g.Head.chargeFor(tx)
 	if charge == 0 && *pledge == waivedPledge {
 		return g.machine.waives(g.view, tx)
@@ -122,7 +132,7 @@ func (g *Gate) Renew(tx *chain.Tx, pledge *Pledge) bool {
 		*pledge = Pledge{}
 		return true
 	}
-	*pledge = g.pledge(tx.Sender, charge, max(pledge.Amount, charge))
+	*pledge = g.pledge(tx.FeePayer(), charge, max(pledge.Amount, charge))
 	if charge > pledge.Balance && g.machine.waives(g.view, tx) {
 		*pledge = waivedPledge
 		return charge <= tx.MaxFee
@@ -151,6 +161,8 @@ func (h *Head) checkEnvelope(tx *chain.Tx, earliest, latest chain.Time) error {
 	switch expiry := tx.Guard.Expiry; {
 	case tx.Ledger != h.Domain.Ledger:
 		return fmt.Errorf("%w: it names ledger %d, and this is ledger %d", ErrWrongLedger, tx.Ledger, h.Domain.Ledger)
+	case tx.Seals != nil && h.Rules < chain.ProvenRules:
+		return fmt.Errorf("%w: any other signer than the sender's own Ed25519 key needs version %d of Harbor's rules", ErrUnauthorized, chain.ProvenRules)
 	case expiry < earliest:
 		return fmt.Errorf("%w: its expiry was %v", ErrExpired, expiry)
 	case expiry > latest.Add(chain.MaxTxLifetime):
@@ -163,15 +175,15 @@ func (h *Head) checkEnvelope(tx *chain.Tx, earliest, latest chain.Time) error {
 
 // check tells whether a block may hold a transaction, whose err includes that of checkEnvelope.
 func (h *Head) check(view *app.View, tx decodedTx) error {
-	switch charge := h.chargeFor(tx.Tx); {
+	switch charge, payer := h.chargeFor(tx.Tx), tx.FeePayer(); {
 	case tx.err != nil:
 		return tx.err
-	case charge > 0 && view.Balance(tx.Sender) >= charge:
+	case charge > 0 && view.Balance(payer) >= charge:
 		// Whoever has funds has an account, which spares a second look.
-	case !view.HasAccount(tx.Sender):
-		return fmt.Errorf("%w: %v has never held funds on this ledger", ErrUnknownSender, tx.Sender)
-	case charge > 0 && view.Balance(tx.Sender)+view.FeeCredit(tx.Sender) < charge:
-		return unpaidError{fmt.Errorf("%w: %v holds less than %d, counting any fee credit", ErrFeeTooLow, tx.Sender, charge)}
+	case !view.HasAccount(payer):
+		return fmt.Errorf("%w: %v has never held funds on this ledger", ErrUnknownSender, payer)
+	case charge > 0 && view.Balance(payer)+view.FeeCredit(payer) < charge:
+		return unpaidError{fmt.Errorf("%w: %v holds less than %d, counting any fee credit", ErrFeeTooLow, payer, charge)}
 	}
 	return nil
 }

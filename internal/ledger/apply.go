@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 
 	"harbor/app"
@@ -43,14 +44,21 @@ func (x *execution) apply(tx decodedTx) error {
 
 // perform charges for a transaction, and runs it unless it has failed already. After a refusal nothing has changed.
 func (x *execution) perform(tx decodedTx, earlier error) (failure, refusal error) {
+	if tx.mandates, refusal = (authority{x.head, &x.role.View, x.run.HasRekeyed(), x.draft == nil}).judge(tx.Tx); refusal != nil {
+		return nil, cmp.Or(tx.err, refusal)
+	}
 	if refusal = x.head.check(&x.role.View, tx); refusal != nil {
-		if earlier == nil && x.forgives(&x.role.View, tx.Tx, refusal) && x.succeedsUnpaid(tx) {
-			return nil, nil
+		if earlier != nil || !x.forgives(&x.role.View, tx.Tx, refusal) || !x.succeedsUnpaid(tx) {
+			return nil, refusal
 		}
+		x.useMandates(tx, 0)
+		return nil, nil
+	}
+	if refusal = x.takeCharge(tx.Tx); refusal != nil {
 		return nil, refusal
 	}
-	if refusal = x.takeCharge(tx.Tx); refusal != nil || earlier != nil {
-		return earlier, refusal
+	if x.useMandates(tx, x.head.chargeFor(tx.Tx)); earlier != nil {
+		return earlier, nil
 	}
 	return x.applySteps(tx), nil
 }
@@ -65,12 +73,12 @@ func (x *execution) resultOf(tx *chain.Tx, failure error) chain.Result {
 }
 
 func (x *execution) takeCharge(tx *chain.Tx) error {
-	if err := x.run.PayFee(x.role.Context, tx.Sender, x.feeAccount(), x.head.Terms.Fee); err != nil {
+	if err := x.run.PayFee(x.role.Context, tx.FeePayer(), x.feeAccount(), x.head.Terms.Fee); err != nil {
 		return err
 	}
 	if price := x.room.priceOf(len(tx.Raw)); price > 0 {
 		// The check has seen the funds, so this cannot fail.
-		_ = x.run.PayPrice(x.role.Context, tx.Sender, price)
+		_ = x.run.PayPrice(x.role.Context, tx.FeePayer(), price)
 	}
 	x.charged += x.head.chargeFor(tx)
 	return nil
@@ -86,14 +94,14 @@ func (x *execution) feeAccount() chain.Address {
 func (x *execution) applySteps(tx decodedTx) error {
 	failure := x.runApplication(tx.Sender, app.TxWork, func(c *app.Context) error {
 		app.ChargeDecoding(c, tx.steps)
-		before := x.run.Growth()
+		before, charges := x.run.Growth(), len(x.run.Events())
 		for i, step := range tx.steps {
 			x.watched.begin(partApply, &tx.Operations[i].Kind)
 			if err := step.Apply(c); err != nil {
 				return err
 			}
 		}
-		return x.chargeGrowth(tx, x.run.Growth()-before)
+		return x.settle(tx, x.run.Growth()-before, x.run.Events()[charges:])
 	})
 	x.watched.report(failure)
 	return failure

@@ -12,6 +12,8 @@ type decodedTx struct {
 	*chain.Tx
 	steps []app.Step
 	err   error
+	// mandates are set as it runs.
+	mandates *mandates
 }
 
 // A decoder makes steps that are valid until its next reset.

@@ -21,7 +21,7 @@ type Setting struct {
 
 // Setting describes the block after the head, at about the time of clock.
 func (h *Head) Setting(clock chain.Time) Setting {
-	next := app.Moment{Domain: h.Domain, Height: h.Moment().Height + 1, Time: max(clock, h.Time+1), Version: h.Terms.Version, Rules: h.Rules}
+	next := app.Moment{Domain: h.Domain, Height: h.NextTurn(), Time: max(clock, h.Time+1), Version: h.Terms.Version, Rules: h.Rules}
 	return Setting{next, h.Terms, h.Room, h.LeaseEnd}
 }
 

@@ -91,7 +91,7 @@ func (x *execution) chargeGrowth(tx decodedTx, growth int64) error {
 	if cost > tx.MaxFee-x.head.Terms.Fee {
 		return app.ErrStateCost
 	}
-	err := x.run.PayPrice(x.role.Context, tx.Sender, cost-min(cost, paid))
+	err := x.run.PayPrice(x.role.Context, tx.FeePayer(), cost-min(cost, paid))
 	if err == nil {
 		x.charged += cost - min(cost, paid)
 	}

@@ -31,7 +31,7 @@ func (m *Machine) forgives(v *app.View, tx *chain.Tx, refusal error) bool {
 // waives passes over a transaction that follows another. If that one failed, no block could hold this, and pools would keep it.
 func (m *Machine) waives(v *app.View, tx *chain.Tx) bool {
 	role, isWaiver := m.rules.Role.(Waiver)
-	return isWaiver && tx.After == nil && role.Waives(v, tx)
+	return isWaiver && tx.After == nil && tx.Payer == nil && role.Waives(v, tx)
 }
 
 // succeedsUnpaid runs a transaction that was forgiven. A failure leaves no trace, since nobody would pay for saving it.

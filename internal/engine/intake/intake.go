@@ -83,8 +83,13 @@ func New(config Config) *Pools {
 // Use takes the ledger each time that it has a new head.
 func (in *Pools) Use(machine *ledger.Machine) { in.machine, in.head = machine, machine.Head() }
 
-// SenderOf says against whom a client's transaction counts.
-func SenderOf(tx *chain.Tx) mempool.Owner { return tx.Signer.Key }
+// SenderOf says against whom a client's transaction counts. That is its payer if it has one, since its sender then needs no account.
+func SenderOf(tx *chain.Tx) mempool.Owner {
+	if tx.Payer != nil {
+		return chain.AccountSigner(*tx.Payer).Key
+	}
+	return tx.Signer.Key
+}
 
 // ownedBy says that offers count against the member in a seat.
 func ownedBy(h *height.Height, seat int) func(*chain.Tx) mempool.Owner {

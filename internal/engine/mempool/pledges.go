@@ -25,4 +25,6 @@ func (p pledges) add(sender chain.Address, next ledger.Pledge) {
 	}
 }
 
-func (p pledges) cover(e *Entry) bool { return e.Pledge.Amount == 0 || covers(p[e.Sender], e.Pledge) }
+func (p pledges) cover(e *Entry) bool {
+	return e.Pledge.Amount == 0 || covers(p[e.FeePayer()], e.Pledge)
+}

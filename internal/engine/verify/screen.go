@@ -67,7 +67,7 @@ func (s Sieve) Sift(candidates []Candidate, pool *mempool.Pool, owner func(*chai
 				continue
 			}
 			if c.Err = tab.Reserve(owner(c.Tx), c.Tx, c.Backlog); c.Err == nil {
-				senders = append(senders, c.Tx.Sender)
+				senders = append(senders, c.Tx.FeePayer())
 			}
 		}
 		s.Gate.Prefetch(senders)
@@ -88,7 +88,7 @@ func (s Sieve) admit(c *Candidate, pool *mempool.Pool, tab *mempool.Tab) (err er
 	case c.Tx.Guard.Expiry < s.Soonest:
 		return ErrTooLate
 	default:
-		return tab.Pledge(c.Tx.Sender, c.Pledge)
+		return tab.Pledge(c.Tx.FeePayer(), c.Pledge)
 	}
 }
 

@@ -125,6 +125,9 @@ func (v *Verifier) Part(contents *wire.Contents, parent Parent, certified bool) 
 			return nil, fmt.Errorf("attendance: %w", err)
 		}
 	}
+	if chain.HasTooManySeals(part.Txs) {
+		return nil, errors.New("the part has more signatures than a block has room for")
+	}
 	if !v.allHold(slices.DeleteFunc(slices.Clone(part.Txs), v.isKnown)) {
 		return nil, errors.New("a transaction has a bad signature")
 	}

@@ -49,6 +49,8 @@ func (a *audit) add(key, value []byte) {
 		var credit uint64
 		credit, err = app.ReadCredit(key, value)
 		a.credit = min(a.credit+credit, chain.MaxAmount+1)
+	case app.IsOfKeys(key):
+		err = app.CheckEntryOfKeys(key, value)
 	case app.IsInheritance(key):
 		err = a.inheritance.Add(key, value)
 	default:

@@ -66,6 +66,9 @@ func (h Home) AddKeyFile(name string, file KeyFile) error {
 	if err := chain.CheckName(name); err != nil {
 		return fmt.Errorf("key %w", err)
 	}
+	if h.namesAccount(name) {
+		return h.CheckNameIsFree(name)
+	}
 	err := file.create(h.KeyPath(name))
 	switch {
 	case !errors.Is(err, fs.ErrExist):
@@ -124,16 +127,4 @@ func (h Home) KeyName(account chain.Address) (string, error) {
 		unread = cmp.Or(unread, err)
 	}
 	return "", cmp.Or(unread, fmt.Errorf("the key of %v is not in %s", account, h))
-}
-
-// Account resolves a key's name or an address. No name is as long as an address.
-func (h Home) Account(text string) (chain.Address, error) {
-	if chain.CheckName(text) != nil {
-		return chain.ParseAddress(text)
-	}
-	file, err := h.KeyFile(text)
-	if err != nil {
-		return chain.Address{}, err
-	}
-	return file.Public.Address(), nil
 }

@@ -221,7 +221,7 @@ var penaltyForgeries = []forgery{
 func TestEachCheckerCatchesADoctoredRecord(t *testing.T) {
 	r := eventful(t)
 	caught := map[Invariant]int{}
-	for _, f := range slices.Concat(blockForgeries, crossChainForgeries, penaltyForgeries, feeForgeries, assetForgeries) {
+	for _, f := range slices.Concat(blockForgeries, crossChainForgeries, penaltyForgeries, feeForgeries, assetForgeries, consentForgeries) {
 		t.Run(f.name, func(t *testing.T) {
 			r.take(t)
 			r.certified = f.invariant != Quorum

@@ -36,7 +36,7 @@ func newFunds(first, late *statement) *funds {
 func onlyPays(tx *chain.Tx, events []chain.Event) bool {
 	var price uint64
 	for _, event := range events {
-		if event.Kind == chain.EventBurn && (event.From == tx.Sender || event.From == chain.CreditPool) {
+		if event.Kind == chain.EventBurn && (event.From == tx.FeePayer() || event.From == chain.CreditPool) {
 			price += event.Amount
 		} else if event.Kind != chain.EventFee && (tx.Memo == "" || event != chain.Event{Kind: chain.EventHasMemo}) {
 			return false
@@ -56,10 +56,10 @@ func (f *funds) followCredit(tx *chain.Tx, events []chain.Event) error {
 			}
 			f.credits[event.To] += event.Amount
 		case event.From != chain.CreditPool || !changesBalance(event):
-		case tx == nil || event.Kind == chain.EventTransfer || f.credits[tx.Sender] < event.Amount:
+		case tx == nil || event.Kind == chain.EventTransfer || f.credits[tx.FeePayer()] < event.Amount:
 			return fmt.Errorf("a %s took %d of fee credit that was not its sender's", event.Kind, event.Amount)
 		default:
-			f.credits[tx.Sender] -= event.Amount
+			f.credits[tx.FeePayer()] -= event.Amount
 		}
 	}
 	return nil

@@ -26,6 +26,7 @@ const (
 	Rewards      Invariant = "fees go to the stakers, to the unit"
 	Supply       Invariant = "supply is conserved"
 	Transfers    Invariant = "a transfer ends at most once, and each asset is conserved"
+	Consent      Invariant = "no account acts or pays without its keys"
 	Ends         Invariant = "a ledger ends once, where its validators decided"
 )
 
@@ -46,6 +47,7 @@ var units = []Count{
 	{Invariant: Rewards, Unit: "sharings and claims"},
 	{Invariant: Supply, Unit: "movements of funds"},
 	{Invariant: Transfers, Unit: "movements of assets"},
+	{Invariant: Consent, Unit: "transactions"},
 	{Invariant: Ends, Unit: "ends recorded"},
 }
 

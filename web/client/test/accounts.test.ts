@@ -1,16 +1,31 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { Client, type Draft, Key, type Ledger, pay, type Signer, webCryptoSigner } from "../src/index.js";
-import { Devnet } from "./devnet.js";
+import {
+  accounts,
+  assets,
+  Client,
+  cosign,
+  type Draft,
+  inspect,
+  Key,
+  type Ledger,
+  parseTransaction,
+  pay,
+  type Signer,
+  webCryptoSigner,
+} from "../src/index.js";
+import { Devnet, eventually } from "./devnet.js";
 
 const devnet = new Devnet();
+let client: Client;
 let quill: Ledger;
 let alice: Key;
 
 before(async () => {
-  await devnet.run("harbor devnet up --detach --accounts 0 --consumers 0 --set block_interval=200ms");
+  await devnet.run("harbor devnet up --detach --accounts 0 --validators 1 --consumers 0 --set block_interval=200ms");
   await devnet.run("harbor consumer launch quill --app payments --fee 2 --from alice --fund alice=1000000");
-  quill = await new Client(JSON.parse(devnet.read("profile.json"))).ledger("quill");
+  client = new Client(JSON.parse(devnet.read("profile.json")));
+  quill = await client.ledger("quill");
   alice = new Key(devnet.read("keys", "alice.key"));
 });
 after(() => devnet.remove());
@@ -52,4 +67,63 @@ test("a preview gives the events, the fee and the application's message, and cha
 
   const { status, failure, message } = await quill.simulate(bob, draft);
   assert.deepEqual([status, failure, message], ["would_fail", "insufficient_funds", `${bob.address} holds 5, not 7`]);
+});
+
+test("two of three keys pay, together or by a proposal, and take the account to another ledger", async () => {
+  const [bob, carol, dave] = [
+    await unextractable({ name: "ECDSA", namedCurve: "P-256" }),
+    Key.generate(),
+    Key.generate(),
+  ];
+  const keychain = { threshold: 2, keys: [alice.address, bob.address, carol.address] };
+  const { events } = await send(alice, { operations: [accounts.create(keychain)] });
+  const account = events.find(({ kind }) => kind === "keys:set")?.to ?? "";
+  await send(alice, { operations: [pay(account, 100)] });
+
+  const rent = { account, operations: [pay(dave.address, 5)], memo: "rent" };
+  assert.equal((await quill.simulate(bob, rent)).failure, "not_authorized");
+  assert.equal((await quill.simulate(account, rent)).status, "would_succeed");
+  await client.verifyReceipt(JSON.stringify(await send(bob, { ...rent, cosigners: [carol] })));
+  await send(alice, { operations: [accounts.propose(account, rent, Date.now() + 3_600_000)] });
+  await send(carol, { operations: [accounts.approve(account, 1)], payer: alice.address, payerSigners: [alice] });
+  await send(carol, { ...rent, proposal: 1 });
+  assert.equal(await balance(dave.address), 10);
+
+  const invitation = assets.send({ ledger: 0, to: account, asset: 1, amount: 1, memo: accounts.invitation(keychain) });
+  await send(alice, {
+    account,
+    cosigners: [bob],
+    operations: [invitation, accounts.setKeys({ threshold: 1, keys: [dave.address] })],
+  });
+  assert.equal((await send(dave, rent)).status, "succeeded");
+  const [provider, opening] = [await client.ledger(0), { operations: [accounts.open(account, keychain)] }];
+  await eventually(
+    "the invitation arrives",
+    async () => (await provider.simulate(alice, opening)).status === "would_succeed",
+  );
+});
+
+test("a player without funds grants a session, and a payer elsewhere reads each transaction and bears its fee", async () => {
+  const [player, phone] = [Key.generate(), Key.generate()];
+  const sponsored = async (signer: Signer, draft: Draft) => {
+    const { network, bytes } = await quill.sign(signer, { ...draft, account: player.address, payer: alice.address });
+    const received = parseTransaction(network, bytes.slice());
+    const { sender, payer, operations } = inspect(received);
+    assert.deepEqual([sender, payer, operations[0]?.body], [player.address, alice.address, draft.operations[0]?.body]);
+    return quill.send(await cosign(received, "payer", alice));
+  };
+  const session = {
+    key: phone.address,
+    untilMs: Date.now() + 3_600_000,
+    operations: ["pay"],
+    budgets: [{ asset: 1, amount: 3 }],
+  };
+  await sponsored(player, { operations: [accounts.grant(session)] });
+  await send(alice, { operations: [pay(player.address, 10)] });
+  const three = { operations: [pay(alice.address, 3)] };
+  assert.equal((await sponsored(phone, three)).status, "succeeded");
+  assert.equal((await sponsored(phone, three)).failure, "over_session_budget");
+  assert.equal((await sponsored(player, { operations: [accounts.revoke(phone.address)] })).status, "succeeded");
+  assert.equal(await balance(player.address), 7);
+  await devnet.run("harbor-lab audit");
 });

@@ -7,10 +7,18 @@ import { parseHex, Writer } from "./codec.js";
 /** The tag of an Ed25519 signer. */
 export const schemeEd25519 = 1;
 
+/** Comes before a key of P-256 in what is hashed for its address. */
+const p256Tag = 2;
+
+/** Tells a key of Ed25519, in 32 bytes, from an uncompressed point of P-256, in 65. */
+export const isEd25519 = (publicKey: string) => publicKey.length === 64;
+
 /** Returns the account of a public key in hexadecimal. */
 export function addressOf(publicKey: string): string {
-  const tagged = new Writer().byte(schemeEd25519).hash(publicKey).finish();
-  return formatAddress(sha256(tagged).subarray(0, addressLength));
+  const tagged = isEd25519(publicKey)
+    ? new Writer().byte(schemeEd25519).hash(publicKey)
+    : new Writer().byte(p256Tag).raw(parseHex(publicKey, 65));
+  return formatAddress(sha256(tagged.finish()).subarray(0, addressLength));
 }
 
 /** A private key. The secret is a private field, so no log or JSON leaks it by accident. */

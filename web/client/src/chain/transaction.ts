@@ -1,10 +1,11 @@
 import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { addressLength, formatAddress, parseAddress } from "./address.js";
 import { parseHex, Reader, Writer } from "./codec.js";
 import { digestOf } from "./hash.js";
 import { type Domain, formatVersion } from "./header.js";
-import { addressOf, Key, schemeEd25519, verifySignature } from "./key.js";
+import { addressOf, isEd25519, schemeEd25519 } from "./key.js";
+import { sealsLength, signatureLength } from "./seals.js";
 import type { Signer } from "./signer.js";
-import { Moment } from "./time.js";
 
 /** How far ahead of its block a transaction may expire. */
 export const maxLifetimeMs = 120_000;
@@ -14,7 +15,9 @@ const maxBytes = 16_384;
 const maxMemoBytes = 256;
 const maxOperations = 16;
 const schemeExpiry = 1;
-const signatureLength = 64;
+/** A transaction of this scheme names its sender, in the place of a key, and the keys come with their signatures. */
+const schemeAccount = 2;
+const keyLength = 32;
 
 /** One step of a transaction. The ledger's application gives the body its meaning. */
 export interface Operation {
@@ -22,6 +25,8 @@ export interface Operation {
   body: Uint8Array;
   /** Marks a body in a built-in application's form, which a builder's ledger might read differently. */
   builtIn?: true;
+  /** The operations within a proposal. */
+  holds?: readonly Operation[];
 }
 
 /** A transaction before it is signed. */
@@ -37,6 +42,17 @@ export interface Draft {
   expiryMs?: number;
   /** Tells apart transactions that are otherwise the same. By default 32 random bits. */
   salt?: number;
+
+  // The rest need version 5 of Harbor's rules.
+
+  /** The sender, if that is not the signing key's own account. `cosigners` sign for it beside that key. */
+  account?: string;
+  cosigners?: readonly Signer[];
+  /** The number under which the account's other keys have approved these operations and this memo. */
+  proposal?: number;
+  /** The account that bears the fee. `payerSigners` sign for it, unless it does so later, with `cosign`. */
+  payer?: string;
+  payerSigners?: readonly Signer[];
 }
 
 /** A signed transaction. Store `bytes` before sending, and after a crash send them again. */
@@ -56,51 +72,20 @@ export function expiryOf(id: string): number {
   return Number.parseInt(id.slice(0, 12), 16);
 }
 
-const signings = new WeakMap<Uint8Array, Moment>();
-
-/** Returns when this program signed a transaction. No block that holds it can be from before then. */
-export const signedAt = ({ bytes }: Transaction): Moment | undefined => signings.get(bytes);
-
-/** Signs a draft without any node. */
-export function sign(domain: Domain, key: Key, draft: Draft): Transaction {
-  if (!(key instanceof Key)) throw new TypeError("sign takes a Key; use signWith for a key that lives elsewhere");
-  const body = writeBody(domain, key.publicKey, draft);
-  return finish(domain, draft, concatBytes(body, key.sign(digestOfBody(domain.network, body))), new Moment());
+/** Writes the plain scheme wherever that will do, since it is smaller and every ledger takes it. */
+function writeSigner(out: Writer, publicKey: string | undefined, { account, cosigners, proposal, payer }: Draft): void {
+  const own = publicKey && addressOf(publicKey);
+  const isAlone = (account ?? own) === own && !cosigners?.length && !proposal && payer === undefined;
+  if (publicKey && isEd25519(publicKey) && isAlone) out.byte(schemeEd25519).hash(publicKey);
+  else
+    out
+      .byte(schemeAccount)
+      .raw(parseAddress(account ?? own ?? ""))
+      .raw(new Uint8Array(keyLength - addressLength));
 }
 
-/** Is `sign` for any signer. The transaction's lifetime begins before the key is asked. */
-export async function signWith(
-  domain: Domain,
-  signer: Signer,
-  draft: Draft,
-  { signal }: { signal?: AbortSignal } = {},
-): Promise<Transaction> {
-  const [began, body] = [new Moment(), writeBody(domain, signer.publicKey, draft)];
-  const signature = await signatureOf(signer, digestOfBody(domain.network, body), signal);
-  return finish(domain, draft, concatBytes(body, signature), began);
-}
-
-/** Returns the transaction that a key would sign for a draft, with zeros for its signature. */
-export function unsigned(domain: Domain, publicKey: string, draft: Draft): Transaction {
-  return parseTransaction(
-    domain.network,
-    concatBytes(writeBody(domain, publicKey, draft), new Uint8Array(signatureLength)),
-  );
-}
-
-/** Checks what a key elsewhere has signed. A node would only say that the transaction is for another network. */
-async function signatureOf(signer: Signer, digest: Uint8Array, signal?: AbortSignal): Promise<Uint8Array> {
-  const signature = await signer.sign(digest.slice(), { signal });
-  if (signer instanceof Key) return signature;
-  if (signature.length === signatureLength && verifySignature(signer.publicKey, digest, bytesToHex(signature))) {
-    return signature;
-  }
-  throw new Error(
-    `the signer of ${addressOf(signer.publicKey)} gave a bad signature; it must sign the digest as its message`,
-  );
-}
-
-function writeBody(domain: Domain, publicKey: string, draft: Draft): Uint8Array {
+/** Returns the bytes that a key signs for a draft. */
+export function writeBody(domain: Domain, publicKey: string | undefined, draft: Draft): Uint8Array {
   const { operations, after, memo = "", maxFee = 0, expiryMs = Date.now() + defaultLifetimeMs } = draft;
   const salt = draft.salt ?? crypto.getRandomValues(new Uint32Array(1))[0] ?? 0;
   if (operations.length === 0 || operations.length > maxOperations) {
@@ -108,26 +93,24 @@ function writeBody(domain: Domain, publicKey: string, draft: Draft): Uint8Array 
   }
   if (utf8ToBytes(memo).length > maxMemoBytes) throw new RangeError(`a memo has at most ${maxMemoBytes} bytes`);
   if (salt >= 2 ** 32) throw new RangeError("a salt has at most 32 bits");
+  if (draft.payerSigners?.length && !draft.payer) throw new RangeError("payerSigners need a payer");
 
-  const out = new Writer().byte(formatVersion).uint(domain.ledger_id).byte(schemeEd25519).hash(publicKey);
+  const out = new Writer().byte(formatVersion).uint(domain.ledger_id);
+  writeSigner(out, publicKey, draft);
   out.byte(schemeExpiry).uint(expiryMs).uint(salt).uint(maxFee);
   if (after === undefined) out.byte(0);
   else out.byte(1).hash(after);
   out.string(memo).list(operations, (operation) => out.string(operation.kind).bytes(operation.body));
+  // These are left out while they, and all after them, are zero.
+  if (draft.payer !== undefined) out.byte(1).raw(parseAddress(draft.payer));
+  else if (draft.proposal) out.byte(0);
+  if (draft.proposal) out.uint(draft.proposal);
   return out.finish();
-}
-
-function finish(domain: Domain, draft: Draft, bytes: Uint8Array, began: Moment): Transaction {
-  const tx = parseTransaction(domain.network, bytes);
-  // With a salt of the caller's, the same bytes may have been signed and saved before.
-  if (draft.salt === undefined) signings.set(tx.bytes, began);
-  const unchecked = builtInKinds(draft.operations);
-  return unchecked.length > 0 ? { ...tx, unchecked } : tx;
 }
 
 /** Returns the kinds of those operations that are in a built-in form. */
 export function builtInKinds(operations: readonly Operation[]): string[] {
-  return operations.filter(({ builtIn }) => builtIn).map(({ kind }) => kind);
+  return operations.flatMap(({ kind, builtIn, holds = [] }) => [...(builtIn ? [kind] : []), ...builtInKinds(holds)]);
 }
 
 /** Finds the id, ledger, expiry, predecessor and memo of signed bytes. Nodes check the rest. */
@@ -136,25 +119,58 @@ export function parseTransaction(network: string, bytes: Uint8Array): Transactio
   return { ...parseBody(network, bodyOf(bytes)), bytes };
 }
 
-/** Returns what a transaction's signature covers. */
-export const bodyOf = (bytes: Uint8Array) => bytes.subarray(0, -signatureLength);
+/** Reports whether a transaction, or its body, is of the scheme that has seals. */
+export function namesSender(bytes: Uint8Array): boolean {
+  const reader = new Reader(bytes);
+  return [reader.byte(), reader.uint(), reader.byte()][2] === schemeAccount;
+}
 
-/** Is parseTransaction for the bytes without their signature. */
-export function parseBody(network: string, body: Uint8Array): Omit<Transaction, "bytes"> {
-  const reader = new Reader(body);
-  const [version, ledger_id] = [reader.byte(), reader.uint()];
-  const [signerScheme, , guardScheme] = [reader.byte(), reader.hash(), reader.byte()];
-  if (version !== formatVersion || signerScheme !== schemeEd25519 || guardScheme !== schemeExpiry) {
+/** Returns what a transaction's signatures cover. */
+export const bodyOf = (bytes: Uint8Array) =>
+  bytes.subarray(0, namesSender(bytes) ? -sealsLength(bytes) : -signatureLength);
+
+/** All that a transaction says. */
+export interface Contents {
+  ledger_id: number;
+  sender: string;
+  expiryMs: number;
+  maxFee: number;
+  after?: string;
+  memo: string;
+  operations: Operation[];
+  payer?: string;
+  proposal?: number;
+}
+
+/** Is the reverse of writeBody. */
+export function readBody(body: Uint8Array): Contents {
+  // The zeros stand for the fields that are left out.
+  const reader = new Reader(concatBytes(body, new Uint8Array(2)));
+  const [version, ledger_id, scheme, key] = [reader.byte(), reader.uint(), reader.byte(), reader.raw(keyLength)];
+  if (version !== formatVersion || ![schemeEd25519, schemeAccount].includes(scheme) || reader.byte() !== schemeExpiry) {
     throw new RangeError("the transaction has an unknown version, kind of signer or replay guard");
   }
-  const expiryMs = reader.uint();
+  const sender = scheme === schemeAccount ? formatAddress(key.subarray(0, addressLength)) : addressOf(bytesToHex(key));
+  const [expiryMs, , maxFee] = [reader.uint(), reader.uint(), reader.uint()];
   if (expiryMs >= 2 ** 48) throw new RangeError("the transaction's expiry is not a time");
+  const [after, memo] = [reader.byte() === 1 && reader.hash(), reader.string()];
+  const operations = reader.list(() => ({ kind: reader.string(), body: reader.raw(reader.uint()) }));
+  const [payer, proposal] = [reader.byte() === 1 && formatAddress(reader.raw(addressLength)), reader.uint()];
+  const optional = { ...(after && { after }), ...(payer && { payer }), ...(proposal > 0 && { proposal }) };
+  return { ledger_id, sender, expiryMs, maxFee, memo, operations, ...optional };
+}
+
+/** Decodes a transaction, as its payer should before it signs. It checks no signature. */
+export const inspect = ({ bytes }: Transaction): Contents => readBody(bodyOf(bytes));
+
+/** Is parseTransaction for the bytes without their signatures. */
+export function parseBody(network: string, body: Uint8Array): Omit<Transaction, "bytes"> {
+  const { ledger_id, expiryMs, after, memo } = readBody(body);
   const id = expiryMs.toString(16).padStart(12, "0") + bytesToHex(digestOfBody(network, body).subarray(0, 26));
-  const [, , hasAfter] = [reader.uint(), reader.uint(), reader.byte()];
-  const [after, memo] = [hasAfter === 1 && reader.hash(), reader.string()];
   return { network, ledger_id, id, expiryMs, ...(after && { after }), ...(memo && { memo }) };
 }
 
-function digestOfBody(network: string, body: Uint8Array): Uint8Array {
+/** Returns what the sender's keys sign. */
+export function digestOfBody(network: string, body: Uint8Array): Uint8Array {
   return digestOf("tx", concatBytes(parseHex(network, 32), body));
 }

@@ -2,8 +2,9 @@ import type { Description } from "../application/schema.js";
 import type { Domain, SignedHeader } from "../chain/header.js";
 import { parseExact, stringifyExact } from "../chain/json.js";
 import type { Signer } from "../chain/signer.js";
+import { signedAt, signWith, unsigned } from "../chain/signing.js";
 import { Moment } from "../chain/time.js";
-import { builtInKinds, type Draft, signedAt, signWith, type Transaction, unsigned } from "../chain/transaction.js";
+import { builtInKinds, type Draft, type Transaction } from "../chain/transaction.js";
 import { QueryError, UndecidedError, UnreachableError } from "../errors.js";
 import type { GetStatusResponse, QueryResponse } from "../gen/harbor/v1/ledger_pb.js";
 import type { Receipt } from "../light/receipt.js";
@@ -83,10 +84,17 @@ export class Ledger {
     return tx;
   }
 
-  /** Tells what a draft would do and cost, on one node's word. It signs nothing and changes nothing. */
-  async simulate({ publicKey }: Pick<Signer, "publicKey">, draft: Draft, options: Cancellable = {}): Promise<Preview> {
-    const maxFee = await this.#checkAndPrice(draft, options);
-    return fetchPreview(this.#source, unsigned(this.domain, publicKey, { ...draft, maxFee }), options.signal);
+  /**
+   * Tells what a draft would do and cost, on one node's word. It signs nothing and changes nothing. Given the sender's
+   * address in place of a key, it takes that account's consent for granted.
+   */
+  async simulate(from: string | Pick<Signer, "publicKey">, draft: Draft, options: Cancellable = {}): Promise<Preview> {
+    const priced = { ...draft, maxFee: await this.#checkAndPrice(draft, options) };
+    const tx =
+      typeof from === "string"
+        ? unsigned(this.domain, undefined, { ...priced, account: from })
+        : unsigned(this.domain, from.publicKey, priced);
+    return fetchPreview(this.#source, tx, options.signal);
   }
 
   /** Checks the forms of a draft's operations, and returns the most that it should pay. */

@@ -142,6 +142,21 @@ export interface Paged {
   next?: object;
 }
 
+/** Who can act for an account on one ledger. */
+export interface KeysReport {
+  threshold: number;
+  keys?: string[];
+  invited?: string;
+  sessions: {
+    key: string;
+    until: string;
+    operations?: string[];
+    budgets?: { asset: number; amount: number }[];
+    pays_fees?: boolean;
+  }[];
+  proposals: { number: number; until: string; approvals: string[] }[];
+}
+
 interface Answers {
   overview: Overview;
   ledgers: Paged & { ledgers: LedgerRecord[] };
@@ -154,6 +169,7 @@ interface Answers {
   withdrawals: Paged & { withdrawals: Withdrawal[] };
   penalties: Paged & { penalties: Penalty[] };
   balance: number;
+  "harbor-account": KeysReport;
   "harbor-assets": { holdings: Holding[] };
   "harbor-currency": CurrencyReport;
   "harbor-frozen": Paged & { frozen: string[] };

@@ -6,6 +6,7 @@ import { query, queryAll } from "../data/queries.js";
 import { exact, sum } from "../format.js";
 import { Balances, ForeignBalances } from "../parts/balances.js";
 import { entryColumns } from "../parts/events.js";
+import { Keys } from "../parts/keys.js";
 import { Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
 import { BlockLink, Currency, ItemLink, Moment, TransactionLink, UserText, ValidatorLink } from "../parts/links.js";
 import { Losses } from "../parts/losses.js";
@@ -59,6 +60,7 @@ export function AccountPage({ account }: { account: string }) {
           </Loaded>
         </Card>
       </div>
+      <Keys account={account} />
       <Losses account={account} />
       <Rewards account={account} />
       <ForeignBalances account={account} />

@@ -5,6 +5,7 @@ import { livePeriodMs, useReading } from "../data/poll.js";
 import { useTransferStatuses } from "../data/transfers.js";
 import { exact, worded } from "../format.js";
 import { Arguments, Events } from "../parts/events.js";
+import { KeyLinks } from "../parts/keys.js";
 import { Badge, Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
 import { AccountLink, BlockLink, LedgerLink, Moment, TransactionLink, UserText } from "../parts/links.js";
 import { TransferCard } from "../parts/transfers.js";
@@ -75,6 +76,9 @@ export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) 
                   ),
                   Time: block?.header && <Moment at={block.header.timeMs} whole />,
                   Sender: tx && <AccountLink address={tx.sender} whole />,
+                  "Signed by": !!tx?.keys.length && <KeyLinks keys={tx.keys} />,
+                  Proposal: !!tx?.proposal && exact(tx.proposal),
+                  "Fee paid by": tx?.payer && <AccountLink address={tx.payer} whole />,
                   Memo: tx?.memo && <UserText text={tx.memo} />,
                   After: tx?.after && <TransactionLink ledger={ledger} id={tx.after} />,
                   "Fee allowed": tx && exact(tx.maxFee),

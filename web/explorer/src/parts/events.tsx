@@ -20,6 +20,12 @@ const kindNames = new Map([
   ["asset:resumed", "currency unpaused"],
   ["asset:allowed", "destination allowed"],
   ["asset:forbidden", "destination forbidden"],
+  ["keys:set", "keys set"],
+  ["keys:granted", "session granted"],
+  ["keys:revoked", "session revoked"],
+  ["keys:proposed", "proposal made"],
+  ["keys:approved", "proposal approved"],
+  ["keys:withdrawn", "approval withdrawn"],
 ]);
 
 const nameOf = ({ kind, from }: Event) =>

@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/host/console"
+)
+
+// defaultProposalPeriod covers a weekend and a holiday.
+const defaultProposalPeriod = 7 * 24 * time.Hour
+
+// officer returns the one key that signs for the sender, as a sender itself.
+func (s signedSender) officer() (signedSender, error) {
+	if len(s.keys) != 1 {
+		return s, errors.New("each officer proposes or approves alone; pass one --sign-with")
+	}
+	return signedSender{chain.AddressOf(s.keys[0].AccountKey()), s.keys}, nil
+}
+
+// wrapInProposal turns the draft into a proposal of itself, and returns who sends that.
+func (s *sending) wrapInProposal(ctx context.Context, ledger *client.Ledger, sender signedSender) (signedSender, error) {
+	if s.draft.After != nil {
+		return sender, errors.New("a proposal cannot come --after a transaction, since a ledger forgets those in two minutes")
+	}
+	if !s.isDescribed {
+		if err := s.p.checkBuiltIn(ctx, ledger, s.draft.Operations...); err != nil {
+			return sender, err
+		}
+	}
+	proposing := app.Proposing{
+		Account: sender.account, Until: chain.TimeOf(time.Now().Add(s.proposeFor)),
+		Intent: app.Intent{Operations: s.draft.Operations, Memo: s.draft.Memo},
+	}
+	s.draft.Operations, s.draft.Memo = []chain.Operation{app.Propose.With(proposing)}, ""
+	return sender.officer()
+}
+
+func (s *sending) printProposal(receipt *client.Receipt) error {
+	var number string
+	for _, event := range receipt.Events {
+		if event.Kind == app.EventProposed {
+			number = event.Subject
+		}
+	}
+	// A bare receipt could pass for that of the proposed transaction.
+	return s.p.Printf(map[string]any{"proposal": json.Number(number), "receipt": receipt},
+		"This is now proposal %s of %s, and nothing else has happened yet. The other officers run:\n"+
+			"  harbor account show %[2]s --ledger %[3]s\n  harbor account approve %[1]s --ledger %[3]s --from %[2]s --sign-with KEY",
+		number, s.from, receipt.Ledger)
+}
+
+func (p *program) accountApproveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "approve NUMBER",
+		Short: "Approve a proposal of the --from account, and carry it out if that makes enough",
+		Long: `Approve a proposal that another officer made with --propose. Read it first, with "harbor account show".
+If yours is the last approval that it needs, this sends the proposed transaction. Otherwise the ledger records
+your approval, and your key's own account pays that fee.`,
+		Example: "  harbor account approve 1 --ledger quill --from treasury --sign-with bob",
+		Args:    console.Arguments("NUMBER"),
+	}
+	s, ledger, approval := p.sending(command), ledgerFlag(command), app.Approval{}
+	command.Flags().BoolVar(&approval.Withdraw, "withdraw", false, "take your approval back; a proposal ends with its last")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if s.proposes || s.draft.Memo != "" {
+			return errors.New("an approval takes neither --propose nor --memo")
+		}
+		if err := (number{&approval.Number, 1}).Set(args[0]); err != nil {
+			return fmt.Errorf("the proposal's number: %w", err)
+		}
+		return s.approve(command.Context(), *ledger, approval)
+	}
+	return command
+}
+
+func (s *sending) approve(ctx context.Context, ledger string, approval app.Approval) error {
+	sender, err := s.key()
+	if err != nil {
+		return err
+	}
+	officer, err := sender.officer()
+	if err != nil {
+		return err
+	}
+	intent, err := ask(ctx, s.p, ledger, app.ProposedIntent, app.ProposalID{Account: sender.account, Number: approval.Number})
+	if err != nil {
+		return err
+	}
+	keys, err := s.p.keysOn(ctx, ledger, sender.account)
+	if err != nil {
+		return err
+	}
+	lacking, name := lacksBeside(&keys.Value, approval.Number, officer.account), fmt.Sprintf("proposal %d of %s", approval.Number, s.from)
+	summary := fmt.Sprintf("Approved %s, which needs %d more", name, lacking)
+	switch {
+	case approval.Withdraw:
+		summary = "Withdrew the approval of " + name
+	case lacking <= 0:
+		s.draft.Proposal, s.draft.Memo, s.isDescribed = approval.Number, intent.Value.Memo, true
+		return s.send(ctx, ledger, "Carried out "+name, intent.Value.Operations...)
+	}
+	approval.Account, s.from = sender.account, officer.account.String()
+	return s.send(ctx, ledger, summary, app.Approve.With(approval))
+}
+
+// lacksBeside returns how many more approvals a proposal needs, once it has an officer's.
+func lacksBeside(keys *app.KeysReport, number uint64, officer chain.Address) int {
+	lacking := int(keys.Threshold) - 1
+	for _, proposal := range keys.Proposals {
+		for _, key := range proposal.Approvals {
+			if proposal.Number == number && key != officer {
+				lacking--
+			}
+		}
+	}
+	return lacking
+}

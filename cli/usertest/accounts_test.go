@@ -1,0 +1,56 @@
+package usertest
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestATreasuryOfTwoOfThreeOnTwoLedgers(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 0 --set block_interval=200ms")
+	sh.run("consumer launch quill --app payments --fee 2 --from alice --fund alice=10000")
+	dave, erin := sh.newAccount("dave"), sh.joinedHome()
+	const treasury, quorum = " --ledger quill --from treasury", " --sign-with alice --sign-with bob"
+	const payDave = "pay --to dave --amount 5" + treasury
+
+	address := sh.json("account create treasury --key alice,bob --threshold 2 --ledger quill --from alice --key", erin.newAccount("erin"))["address"].(string)
+	erin.run("account name treasury", address)
+	sh.run("pay --ledger quill --from alice --to treasury --amount 1000")
+	sh.refuse("needs 2 of its keys", payDave+" --sign-with alice --dry-run")
+	sh.run(payDave + quorum)
+
+	// Erin's machine approves a proposal, and then a file.
+	require.EqualValues(t, 1, sh.json(payDave + " --sign-with alice --propose --memo rent")["proposal"])
+	erin.await("her node has it", func() bool { return len(erin.json("account show treasury --ledger quill").list("proposals")) == 1 })
+	require.Contains(t, erin.run("account show treasury --ledger quill"), `pay {"to":"`+dave+`","amount":5}`)
+	receipt := erin.run("--json account approve 1 --sign-with erin" + treasury)
+	require.Equal(t, "rent", sh.json("receipt verify", sh.file(receipt))["memo"])
+	erin.refuse("no open proposal 1", "account approve 1 --sign-with erin"+treasury)
+	file := sh.file(sh.run(payDave + " --sign-with alice --sign-only --expires-in 2m"))
+	first := erin.json("tx send", sh.file(erin.run("tx sign --sign-with erin", file)))
+	require.Equal(t, first["height"], sh.json("tx send", sh.file(sh.run("tx sign --sign-with bob", file)))["height"])
+
+	sh.newAccount("phone")
+	sh.run("account grant --key phone --allow pay --spend 10" + treasury + quorum)
+	sh.run("pay --sign-with phone --payer alice"+treasury+" --batch", sh.file("dave,3\ndave,4\n"))
+	sh.refuse("over_session_budget", payDave+" --sign-with phone")
+	require.EqualValues(t, 22, sh.balance("dave", "quill"))
+	require.EqualValues(t, 1000-22-5*2, sh.balance("treasury", "quill"))
+
+	sh.refuse("account_has_no_key", "transfer send --ledger quill --to-ledger provider --from alice --to treasury --amount 1 --wait")
+	sh.run("account invite --to-ledger provider --from treasury" + quorum)
+	sh.run("account open treasury --ledger provider --from carol")
+	sh.run("pay --ledger provider --from alice --to treasury --amount 50")
+	sh.run("stake delegate --validator v0 --amount 40 --from treasury" + quorum)
+
+	sh.run("account change --remove bob --add dave" + treasury + quorum)
+	sh.refuse("not_authorized", payDave+quorum+" --dry-run")
+	sh.run("account change --remove v1 --add alice,bob --threshold 2 --ledger provider --from v1")
+	const vote = "settings vote max_validators=99 --validator v1"
+	sh.refuse("not_authorized", vote+" --dry-run")
+	sh.run(vote + quorum)
+	require.Len(t, sh.json("account show treasury").list("ledgers"), 2)
+	require.Equal(t, 5, strings.Count(sh.run("--json events --ledger quill --account dave"), `"deposit"`))
+}

@@ -1,0 +1,80 @@
+package transfer_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/app"
+	"harbor/apps/payments"
+	"harbor/chain"
+	"harbor/internal/ledger/ledgertest"
+)
+
+var officers, thieves = ledgertest.Keychain(2, "alice", "bob", "carol"), ledgertest.Keychain(1, "carol")
+
+// newTreasury makes an account whose home is quill.
+func newTreasury(t *testing.T) (*world, chain.Address) {
+	w, created := newWorld(t, chain.NewestRules), app.NewAccount{Keychain: officers}
+	treasury := created.Address(w.quill.ID(), ledgertest.Address("alice"))
+	w.must(w.quill, "alice", app.CreateAccount.With(created), payments.Pay.With(payments.Payment{To: treasury, Amount: 100}))
+	return w, treasury
+}
+
+// tryAs returns the failure of an account's operation, once any transfer has ended.
+func (w *world) tryAs(l *ledgertest.Ledger, account chain.Address, operation chain.Operation, keys ...string) string {
+	sent := l.SendAs(account, operation, keys...)
+	if w.Run(10 * chain.Second); sent.Height == 0 {
+		return "refused"
+	}
+	return sent.Failure
+}
+
+func sendTo(l *ledgertest.Ledger, account chain.Address, amount uint64, memo string) chain.Operation {
+	return app.SendTransfer.With(app.Remittance{Ledger: l.ID(), To: account, Asset: 1, Amount: amount, Memo: memo})
+}
+
+func TestOnlyItsHomeGivesASharedAccountKeysElsewhere(t *testing.T) {
+	w, treasury := newTreasury(t)
+	open := func(l *ledgertest.Ledger, keychain app.Keychain) string {
+		return w.try(l, "carol", app.OpenInvited.With(app.Opening{Account: treasury, Keychain: keychain}))
+	}
+	require.Equal(t, "account_has_no_key", w.fateOf(w.quill, "carol", sendTo(w.tessel, treasury, 1, thieves.Invitation())))
+	require.Equal(t, "not_allowed", w.tryAs(w.quill, treasury, sendTo(w.tessel, treasury, 1, thieves.Invitation()), "alice", "bob"))
+	require.Equal(t, "account_not_invited", open(w.tessel, officers))
+
+	require.Empty(t, w.tryAs(w.quill, treasury, sendTo(w.tessel, treasury, 9, officers.Invitation()), "alice", "bob"))
+	require.Equal(t, "account_not_invited", open(w.tessel, thieves))
+	require.Empty(t, open(w.tessel, officers))
+	require.Empty(t, w.tryAs(w.tessel, treasury, sendTo(w.Provider, treasury, 1, thieves.Invitation()), "bob", "carol"))
+	require.Equal(t, "account_not_invited", open(w.Provider, thieves), "tessel is not its home")
+
+	require.Empty(t, w.tryAs(w.quill, treasury, app.SetKeys.With(thieves), "alice", "bob"))
+	require.Empty(t, w.tryAs(w.quill, treasury, sendTo(w.tessel, treasury, 1, thieves.Invitation()), "carol"))
+	require.Equal(t, "account_exists", open(w.tessel, thieves), "what happens at home does not reach an open account")
+}
+
+func TestKeysSessionsAndProposalsOutliveATakeover(t *testing.T) {
+	w, treasury := newTreasury(t)
+	require.Empty(t, w.fateOf(w.tessel, "alice", app.SendTransfer.With(app.Remittance{Ledger: 1, To: treasury, Asset: 2, Amount: 50})))
+	spend := func(asset chain.Asset, amount uint64) chain.Operation {
+		return app.PayAsset.With(app.AssetPayment{To: ledgertest.Address("dave"), Asset: asset, Amount: amount})
+	}
+	until := w.Now.Add(600 * chain.Minute)
+	session := app.Session{Key: ledgertest.Address("phone"), Until: until, Operations: []string{"harbor-pay", "harbor-send"}, Budgets: []app.Budget{{Asset: 1, Amount: 3}, {Asset: 2, Amount: 5}}}
+	require.Empty(t, w.tryAs(w.quill, treasury, app.Grant.With(session), "alice", "bob"))
+	require.Empty(t, w.tryAs(w.quill, treasury, spend(2, 3), "phone"))
+	w.must(w.quill, "bob", app.Propose.With(app.Proposing{Account: treasury, Intent: app.Intent{Operations: []chain.Operation{spend(1, 1)}}, Until: until}), app.SetKeys.With(thieves))
+	before := ledgertest.Ask(w.quill, app.AccountKeys, app.BalanceRequest{Account: treasury})
+
+	w.retire(w.quill)
+	heir := w.LaunchAs(w.NewSuccessor("heir", w.quill))
+	require.Equal(t, before, ledgertest.Ask(heir, app.AccountKeys, app.BalanceRequest{Account: treasury}))
+	require.Equal(t, "over_session_budget", w.tryAs(heir, treasury, spend(2, 3), "phone"))
+	require.Equal(t, "over_session_budget", w.tryAs(heir, treasury, sendTo(w.tessel, ledgertest.Address("dave"), 4, ""), "phone"))
+	require.Empty(t, w.tryAs(heir, treasury, spend(heir.ID(), 3), "phone"))
+	replaced := heir.Send("bob", spend(1, 1))
+	require.Empty(t, w.tryAs(heir, treasury, sendTo(w.tessel, treasury, 1, officers.Invitation()), "alice", "bob"))
+	require.Zero(t, replaced.Height)
+	w.must(w.tessel, "carol", app.OpenInvited.With(app.Opening{Account: treasury, Keychain: officers}))
+}

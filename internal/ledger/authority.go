@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"harbor/app"
+	"harbor/chain"
+)
+
+// ErrUnauthorized means that the keys which have signed cannot act for the sender, or for the payer. Nobody is charged.
+var ErrUnauthorized = errors.New("the transaction is not authorized")
+
+// mandates has that of each party. It is nil for a plain transaction on a ledger where every key controls its own account.
+type mandates [2]app.Mandate
+
+// An authority judges who may act for an account.
+type authority struct {
+	head       *Head
+	view       *app.View
+	hasRekeyed bool
+	// trustsUnsigned passes a party for which no key is named, as a preview does.
+	trustsUnsigned bool
+}
+
+func (a authority) judge(tx *chain.Tx) (*mandates, error) {
+	if tx.Seals == nil && (!a.hasRekeyed || !app.HasKeychain(a.view, tx.Sender)) {
+		return nil, nil
+	}
+	found := new(mandates)
+	for _, party := range [...]chain.Party{chain.AsSender, chain.AsPayer} {
+		if party == chain.AsPayer && tx.Payer == nil || a.trustsUnsigned && len(tx.Keys(party)) == 0 {
+			continue
+		}
+		var err error
+		if found[party], err = app.Authorize(a.view, tx, party, a.head.chargeFor(tx)); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrUnauthorized, err)
+		}
+	}
+	return found, nil
+}
+
+// pay takes a fee or a price from the budget of whoever bears it.
+func (m *mandates) pay(c *app.Context, tx *chain.Tx, amount uint64) error {
+	if tx.Payer != nil {
+		return m[chain.AsPayer].Pay(c, amount)
+	}
+	return m[chain.AsSender].Pay(c, amount)
+}
+
+// useMandates does what stands whether or not the transaction succeeds.
+func (x *execution) useMandates(tx decodedTx, charge uint64) {
+	if tx.mandates == nil {
+		return
+	}
+	// The judge has seen the budget, so this cannot fail.
+	_ = tx.mandates.pay(x.role.Context, tx.Tx, charge)
+	app.UseProposal(x.role.Context, tx.Tx)
+	x.used.Work += tx.SealWork()
+}
+
+// settle charges for the state that a transaction's operations have added, and holds them to any budget. events are theirs.
+func (x *execution) settle(tx decodedTx, growth int64, events []chain.Event) error {
+	if tx.mandates == nil {
+		return x.chargeGrowth(tx, growth)
+	}
+	before := x.charged
+	err := tx.mandates[chain.AsSender].Cover(x.role.Context, events)
+	if err == nil {
+		err = x.chargeGrowth(tx, growth)
+	}
+	if err == nil {
+		err = tx.mandates.pay(x.role.Context, tx.Tx, x.charged-before)
+	}
+	if err != nil {
+		x.charged = before
+	}
+	return err
+}
