@@ -106,6 +106,14 @@ A network of four real validators was upgraded from 0.3.0, with five consumers. 
 | Retired with two of four upgraded | `unknown` | By closings, once three supervisors were upgraded |
 | Retired with all nodes upgraded, under old supervisors | | The same |
 
+## A lock at the retirement
+
+A test that awaited two closings failed once. We forced the suspected state: one of four validators down, and a second killed between its prepare and its commit.
+The other two were locked on a block that was not final, rule S5 kept them from closing, and the test failed with the same message. A vote and a takeover worked from there.
+
+The return of both validators after the retirement does not help. Nobody votes on a retired ledger, so the locked block never becomes final, and only a vote can end the ledger.
+Letting validators finish a locked block after the retirement might mend that. It has not been tried.
+
 ## What cannot be mended
 
 **With a third of the last validators gone, no proof exists.** Take four equal validators. A has failed over to a new host, B has a new disk, C is intact and D is faulty.
