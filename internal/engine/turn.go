@@ -38,8 +38,9 @@ func (e *Engine) advance() {
 	}
 	e.tend(e.height, &alarm)
 	e.pen.Advance()
-	// A wake that comes too soon costs less than moving the timer at every message.
-	if alarm.At < e.wake {
+	// Most deadlines are met, and to wake an idle process for each costs far more than to move its timer.
+	// One that has passed stays, since its lateness is a measure of the machine.
+	if alarm.At < e.wake || alarm.At > e.wake && alarm.Now < e.wake && alarm.At != pace.Never {
 		e.wake = alarm.At
 		e.config.Clock.WakeAt(e.wake)
 	}
