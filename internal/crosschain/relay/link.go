@@ -30,14 +30,20 @@ type link struct {
 	detected pouch
 }
 
-func startLink(ctx context.Context, id chain.LedgerID, provider, consumer Node, log *slog.Logger) *link {
+func startLink(ctx context.Context, id chain.LedgerID, provider, consumer Node, turned sleep.Bell, log *slog.Logger) *link {
 	l := &link{id: id, provider: provider, consumer: consumer, toConsumer: sleep.NewBell(), toProvider: sleep.NewBell()}
 	ctx, l.stop = context.WithCancel(ctx)
 	if retired, is := consumer.(Retired); is {
 		l.running.Go(func() { (&salvage{Retired: retired, id: id, provider: provider}).run(ctx, log) })
 		return l
 	}
-	l.running.Go(func() { watchTurns(ctx, consumer, l.onTurn) })
+	l.running.Go(func() {
+		watchTurns(ctx, consumer, func(turn Turn, newEvidence bool) {
+			if l.onTurn(turn, newEvidence); turn.Wanted {
+				turned.Ring()
+			}
+		})
+	})
 	l.running.Go(func() { answer(ctx, l.toConsumer, log.With("to", "consumer"), l.carryUpdates) })
 	l.running.Go(func() { answer(ctx, l.toProvider, log.With("to", "provider"), l.carryEvidence, l.carryReports) })
 	return l

@@ -58,6 +58,8 @@ type Relay struct {
 	stop     context.CancelFunc
 	watchers sync.WaitGroup
 	mode     Mode
+	// turned rings when a consumer's node has a turn.
+	turned sleep.Bell
 
 	mu        sync.Mutex
 	consumers map[chain.LedgerID]Node
@@ -67,7 +69,7 @@ type Relay struct {
 
 // Start begins a relay with no consumers. Nodes need not be up: it keeps trying until Close.
 func Start(provider Node, mode Mode, log *slog.Logger) *Relay {
-	r := &Relay{provider: provider, log: log, links: map[chain.LedgerID]*link{}, mode: mode}
+	r := &Relay{provider: provider, log: log, links: map[chain.LedgerID]*link{}, mode: mode, turned: sleep.NewBell()}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	// The provider's node pools what it detects, unless the offender keeps that pool full.
 	detected, offer := new(pouch), sleep.NewBell()
@@ -85,12 +87,12 @@ func Start(provider Node, mode Mode, log *slog.Logger) *Relay {
 			}
 		})
 	})
-	onBlock := (*link).refresh
-	if mode == Eager {
-		onBlock = (*link).ringBoth
-	}
 	r.watchers.Go(func() {
-		watchBlocks(r.ctx, provider, func() { r.eachLink(onBlock) })
+		if mode == Eager {
+			watchBlocks(r.ctx, provider, func() { r.eachLink((*link).ringBoth) })
+		} else {
+			watchNextBlock(r.ctx, provider, r.turned, func() { r.eachLink((*link).refresh) })
+		}
 	})
 	return r
 }
@@ -132,7 +134,7 @@ func (r *Relay) reconcile() {
 	}
 	for id, node := range r.consumers {
 		if serves(id) && r.links[id] == nil {
-			r.links[id] = startLink(r.ctx, id, r.provider, node, r.log.With("ledger_id", id))
+			r.links[id] = startLink(r.ctx, id, r.provider, node, r.turned, r.log.With("ledger_id", id))
 			// The provider's present block may have been seen before the link was there.
 			if r.mode == Eager {
 				r.links[id].ringBoth()

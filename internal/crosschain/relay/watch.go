@@ -53,6 +53,25 @@ func watchBlocks(ctx context.Context, node Node, act func()) {
 	})
 }
 
+// watchNextBlock calls act for a node's first new block after each ring, until ctx ends. Among many validators
+// a turn is rare, and a call for every block would be a tenth of an idle node's work.
+func watchNextBlock(ctx context.Context, node Node, bell sleep.Bell, act func()) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-bell:
+		}
+		callCtx, cancel := context.WithTimeout(ctx, longWait+tripTimeout)
+		if present, err := node.AwaitHeight(callCtx, 0, longWait); err == nil {
+			if next, err := node.AwaitHeight(callCtx, present, longWait); err == nil && next > 0 {
+				act()
+			}
+		}
+		cancel()
+	}
+}
+
 func poll(ctx context.Context, call func(context.Context) error) {
 	for pause := shortestPause; ; {
 		callCtx, cancel := context.WithTimeout(ctx, longWait+tripTimeout)
