@@ -131,7 +131,8 @@ func (r *Roster) judgeHolder(rival *Host) (reason string) {
 		reason = " has gone silent"
 	case isJudged && w.ahead > patience:
 		reason = " has fallen behind"
-	case isJudged && w.inTouchAlone > patience:
+	// A lonely holder has had its second already. It need only say so once more, after the rival has got a block.
+	case isJudged && (w.inTouchAlone > patience || held.Lonely && w.ahead > 1 && w.unheard == 1):
 		reason = " is cut off from the other validators"
 	case r.holder.Standby && !rival.Standby && w.level > settling<<min(max(rival.replaced-1, 0), mostDoublings):
 		return "the primary is back"

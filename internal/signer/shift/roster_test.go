@@ -81,7 +81,8 @@ func TestAPrimaryThatGetsItsBlocksOnlyFromItsStandbyIsReplaced(t *testing.T) {
 	p := newPair(t)
 	lonely := func() *Beat { return &Beat{Height: p.level().Height, InTouch: true, Lonely: true} }
 	require.Empty(t, p.run(1000, steady(*lonely()), steady(*p.level())), "on a ledger that makes no block, nobody need speak")
-	require.Equal(t, []string{"a has fallen behind"}, p.run(patience+1, lonely, p.level))
+	require.Empty(t, p.run(100, p.level, p.level), "the standby may be the first to tell of the next block")
+	require.Equal(t, []string{"a is cut off from the other validators"}, p.run(beatsPerBlock+2, lonely, p.level))
 }
 
 func TestAHostThatIsAlwaysALittleLateKeepsItsShift(t *testing.T) {
