@@ -39,6 +39,8 @@ type Seat struct {
 
 	twin       string
 	twinSeenAt time.Duration
+	// wasCleared means that MaySign has said yes.
+	wasCleared bool
 }
 
 // IsFollower reports whether the node has no key at all.
@@ -99,7 +101,9 @@ func (s *Seat) TakesPart(h *height.Height) bool { return !h.Behind && s.Holds(h)
 
 // MaySign applies R1 and R2 to the current round. A yes is remembered, and ends R4 once that height is final.
 func (s *Seat) MaySign(h *height.Height) bool {
-	return s.Restart.MaySign(h.Round.Position, h.Set, h.Parent.Signers)
+	may := s.Restart.MaySign(h.Round.Position, h.Set, h.Parent.Signers)
+	s.wasCleared = s.wasCleared || may
+	return may
 }
 
 // AwaitedLocks returns the seats whose reports could meet R8, while that keeps this validator from preparing.
@@ -120,6 +124,10 @@ func (s *Seat) LockRank(h *height.Height) uint32 {
 // quicker peers are then a height ahead of it. That is no break in signing if it has voted for that block.
 func (s *Seat) IsSigning(h *height.Height) bool {
 	savesItsVote := h.Saving && h.Signed(chain.KindCommit) && h.NetworkHeight <= h.Number+1
+	// Nor is the round that it skips at its second height after a restart, if it needs nobody for that.
+	if s.wasCleared && s.IsSeated(h) && !s.Restart.HasLostData() && h.Set.IsQuorum(h.Member(h.Self).Power) {
+		return true
+	}
 	return (s.TakesPart(h) || savesItsVote && s.IsSeated(h)) && s.MaySign(h)
 }
 
