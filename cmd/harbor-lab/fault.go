@@ -31,7 +31,7 @@ func (l lab) faultCommand() *cobra.Command {
 		l.faultVerb("heal", "End a partition", "", (*fault.Devnet).Heal),
 		l.faultVerb("relay-stop", "Cut the path of packets and evidence, both ways", "--ledger tessel", (*fault.Devnet).StopRelays),
 		l.faultVerb("relay-start", "Bring the relays back", "--ledger tessel", (*fault.Devnet).StartRelays),
-		l.doubleSignCommand(),
+		l.doubleSignCommand(), l.farSignerCommand(),
 	)
 	var at moment
 	group.PersistentFlags().Var(&at, "at", "wait for this time, so that many hosts act together (default now)")
@@ -128,6 +128,30 @@ func (l lab) partitionCommand() *cobra.Command {
 		},
 	}
 	ledgersFlag(command, &ledgers)
+	return command
+}
+
+func (l lab) farSignerCommand() *cobra.Command {
+	var roundTrip time.Duration
+	command := &cobra.Command{
+		Use:     "far-signer HOST",
+		Short:   "Restart a host's nodes with a delay to their remote signer, and carry their calls until interrupted",
+		Example: "  harbor-lab fault far-signer v0 --round-trip 2ms",
+		Args:    console.Arguments("HOST"),
+		RunE: func(command *cobra.Command, args []string) error {
+			d, err := fault.Open(l.Home)
+			if err != nil {
+				return err
+			}
+			if _, err := d.LayWire(command.Context(), args[0], roundTrip); err != nil {
+				return err
+			}
+			l.Progress("The signer of %s is %v away. After interrupting this, run `harbor validator restart %[1]s`", args[0], roundTrip)
+			<-command.Context().Done()
+			return nil
+		},
+	}
+	command.Flags().DurationVar(&roundTrip, "round-trip", 2*time.Millisecond, "the delay, there and back")
 	return command
 }
 

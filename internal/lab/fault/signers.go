@@ -3,8 +3,8 @@ package fault
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -29,10 +29,13 @@ func (d *Devnet) SignalSigner(validator string, signal syscall.Signal) error {
 }
 
 // A Wire lies between one host and its remote signer. While it is cut nothing passes, and neither end is told.
-type Wire struct{ IsCut atomic.Bool }
+type Wire struct {
+	IsCut  atomic.Bool
+	oneWay time.Duration
+}
 
 // LayWire restarts a host's nodes with a Wire to their signer, which lasts until ctx ends.
-func (d *Devnet) LayWire(ctx context.Context, host string) (*Wire, error) {
+func (d *Devnet) LayWire(ctx context.Context, host string, roundTrip time.Duration) (*Wire, error) {
 	h := devnet.ValidatorHome(d.home, host)
 	config, err := supervisor.LoadConfig(h)
 	if err != nil {
@@ -48,7 +51,7 @@ func (d *Devnet) LayWire(ctx context.Context, host string) (*Wire, error) {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = listener.Close() }) // Nothing rests on it.
-	w := new(Wire)
+	w := &Wire{oneWay: roundTrip / 2}
 	go func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
 			go w.join(ctx, near, signer)
@@ -66,29 +69,31 @@ func (w *Wire) join(ctx context.Context, near net.Conn, signer string) {
 		_ = near.Close()
 		return
 	}
-	carry := func(to, from net.Conn) {
-		held := heldWriter{ctx, w, to}
-		_, _ = io.Copy(held, from)
-		held.await()
-		_ = to.Close()
+	go w.carry(ctx, near, far)
+	w.carry(ctx, far, near)
+}
+
+func (w *Wire) carry(ctx context.Context, to, from net.Conn) {
+	type packet struct {
+		data []byte
+		due  time.Time
 	}
-	go carry(near, far)
-	carry(far, near)
-}
-
-type heldWriter struct {
-	ctx  context.Context
-	wire *Wire
-	to   io.Writer
-}
-
-func (h heldWriter) await() {
-	for isAlive := true; isAlive && h.wire.IsCut.Load(); {
-		isAlive = sleep.For(h.ctx, 10*time.Millisecond)
+	underWay := make(chan packet, 256)
+	go func() {
+		defer close(underWay)
+		buffer := make([]byte, 32<<10)
+		for isOpen := true; isOpen; {
+			size, err := from.Read(buffer)
+			isOpen = err == nil
+			underWay <- packet{slices.Clone(buffer[:size]), time.Now().Add(w.oneWay)}
+		}
+	}()
+	for p := range underWay {
+		time.Sleep(time.Until(p.due))
+		for isAlive := true; isAlive && w.IsCut.Load(); {
+			isAlive = sleep.For(ctx, 10*time.Millisecond)
+		}
+		_, _ = to.Write(p.data)
 	}
-}
-
-func (h heldWriter) Write(data []byte) (int, error) {
-	h.await()
-	return h.to.Write(data)
+	_ = to.Close()
 }

@@ -47,7 +47,7 @@ func playFailover(s *stage) error {
 	wires := make([]*fault.Wire, len(hosts))
 	var laying errgroup.Group
 	for i, host := range hosts {
-		laying.Go(func() (err error) { wires[i], err = s.faults.LayWire(s.ctx, host); return err })
+		laying.Go(func() (err error) { wires[i], err = s.faults.LayWire(s.ctx, host, 0); return err })
 	}
 	if err := laying.Wait(); err != nil {
 		return err
