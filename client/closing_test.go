@@ -77,7 +77,7 @@ func TestAProfileThatSawABlockWhichAVoteGaveUpCanStillRead(t *testing.T) {
 	kept := w.bad.Blocks().Last()
 	w.Edit(func(n *ledgertest.Network) { n.VoteEnd("quill", kept) })
 	w.good.Kill()
-	connect := func() *client.Client { return w.connect(payer.Profile(), client.Options{Patience: 3 * time.Second}) }
+	connect := func() *client.Client { return w.connect(payer.Profile(), client.Options{}) }
 
 	found, err := connect().Open("quill", 1, 1).Transaction(t.Context(), w.saved.ID, 0)
 	require.NoError(t, err)
@@ -112,7 +112,7 @@ func TestWithoutTheProviderNoQueryIsAnsweredAfterALeaseHasEnded(t *testing.T) {
 	w := newRetiredWorld(t)
 	w.Edit(func(n *ledgertest.Network) { n.VoteEnd("quill", w.last-1) })
 	w.provider.Kill()
-	quill := w.connect(w.profile(), client.Options{Patience: time.Second}).Open("quill", 1, 1).At(w.good.URL)
+	quill := w.connect(w.profile(), client.Options{}).Open("quill", 1, 1).At(w.good.URL)
 	answer, err := client.Query(t.Context(), quill, app.Balance, app.BalanceRequest{Account: bob})
 	require.ErrorIs(t, err, client.ErrUnknownStanding)
 	require.Zero(t, answer)

@@ -121,7 +121,7 @@ func TestANamedNodeOfARunningLedgerNeedsNoProvider(t *testing.T) {
 
 func TestAnOldBlockAndASlowAnswerAreNoSignThatALedgerGrows(t *testing.T) {
 	w := newRenamed(t)
-	c := w.connect(w.user(w.provider).Profile(), client.Options{Node: w.good.URL, Patience: 3 * time.Second})
+	c := w.connect(w.user(w.provider).Profile(), client.Options{Node: w.good.URL})
 	_, err := c.Open("quill", 1, 1).Header(t.Context(), 1)
 	require.NoError(t, err)
 	w.provider.Kill()

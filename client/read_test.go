@@ -103,7 +103,7 @@ func TestNoAnswerIsOlderThanWhatAnEarlierRunSaw(t *testing.T) {
 
 	var profile client.Profile
 	require.NoError(t, json.Unmarshal(stored, &profile))
-	quill := w.connect(profile, client.Options{Patience: 3 * time.Second}).Open("quill", 1, 1)
+	quill := w.connect(profile, client.Options{}).Open("quill", 1, 1)
 	quill.Prefer(0)
 	require.Equal(t, uint64(25), w.paid(quill))
 	_, err := client.Query(t.Context(), quill.At(w.bad.URL), app.Supply, struct{}{})

@@ -23,7 +23,7 @@ func TestFrozenProviderNodesDoNotMakeAnUndonePaymentASuccess(t *testing.T) {
 func TestWithoutTheProviderASuccessOnAStoppedLedgerIsUnchecked(t *testing.T) {
 	w := newRenamed(t)
 	w.provider.Kill()
-	c := w.connect(w.user(w.provider).Profile(), client.Options{Patience: 2 * time.Second})
+	c := w.connect(w.user(w.provider).Profile(), client.Options{})
 	quill := c.Open("quill", 1, 1).At(w.good.URL)
 	found, err := quill.Transaction(t.Context(), w.undone.ID, 0)
 	require.NoError(t, err)
@@ -61,8 +61,8 @@ func TestAWrongClockNeedsNoProviderOnARunningLedger(t *testing.T) {
 }
 
 // userAt returns a client whose clock stands so far after the old ledger's last block.
-func (w *renamed) userAt(lead, patience time.Duration) *client.Client {
-	c := w.connect(w.user(w.provider).Profile(), client.Options{Patience: patience})
+func (w *renamed) userAt(lead time.Duration) *client.Client {
+	c := w.connect(w.user(w.provider).Profile(), client.Options{})
 	last, err := w.user(w.provider).Open("quill", 1, 1).At(w.good.URL).Header(w.t.Context(), 0)
 	require.NoError(w.t, err)
 	c.SetClock(func() time.Time { return last.Header.Time.Std().Add(lead) })
@@ -70,8 +70,8 @@ func (w *renamed) userAt(lead, patience time.Duration) *client.Client {
 }
 
 // undoneAt looks up the undone payment with such a client.
-func (w *renamed) undoneAt(lead, patience time.Duration) string {
-	c := w.userAt(lead, patience)
+func (w *renamed) undoneAt(lead time.Duration) string {
+	c := w.userAt(lead)
 	ctx, cancel := context.WithTimeout(w.t.Context(), time.Minute)
 	defer cancel()
 	found, err := c.Open("quill", 1, 1).At(w.good.URL).Transaction(ctx, w.undone.ID, 0)
@@ -82,18 +82,18 @@ func (w *renamed) undoneAt(lead, patience time.Duration) string {
 
 func TestASlowClockDoesNotMakeAnUndonePaymentASuccess(t *testing.T) {
 	w := newRenamed(t)
-	require.Equal(t, client.StatusUndone, w.undoneAt(-5*time.Minute, 0))
+	require.Equal(t, client.StatusUndone, w.undoneAt(-5*time.Minute))
 	w.provider.Kill()
-	require.Equal(t, client.StatusUnchecked, w.undoneAt(-5*time.Minute, 2*time.Second))
+	require.Equal(t, client.StatusUnchecked, w.undoneAt(-5*time.Minute))
 }
 
 func TestAClockThatShowsTheTimeOfTheLastBlockDoesNotMakeAnUndonePaymentASuccess(t *testing.T) {
-	require.Equal(t, client.StatusUndone, newRenamed(t).undoneAt(0, 0))
+	require.Equal(t, client.StatusUndone, newRenamed(t).undoneAt(0))
 }
 
 func TestAClockThatShowsTheTimeOfTheLastBlockGivesNoUndoneEvent(t *testing.T) {
 	w := newRenamed(t)
-	deposits, _, err := readEvents(t, w.userAt(0, 0).Open("quill", 1, 1), client.EventFilter{Account: bob})
+	deposits, _, err := readEvents(t, w.userAt(0).Open("quill", 1, 1), client.EventFilter{Account: bob})
 	require.NoError(t, err)
 	var sum uint64
 	for _, deposit := range deposits {
@@ -109,7 +109,7 @@ func (hurried) Deadline() (time.Time, bool) { return time.Now().Add(time.Second)
 
 // seemingToRun returns the old ledger of a client that has seen its last block, and takes that as recent.
 func (w *renamed) seemingToRun() (quill *client.Ledger, last uint64) {
-	quill = w.userAt(0, 0).Open("quill", 1, 1).At(w.good.URL)
+	quill = w.userAt(0).Open("quill", 1, 1).At(w.good.URL)
 	newest, err := quill.Header(w.t.Context(), 0)
 	require.NoError(w.t, err)
 	return quill, newest.Header.Height
@@ -130,6 +130,6 @@ func TestInAHurryAClockThatShowsTheTimeOfTheLastBlockDoesNotKeepAnUndoneBlock(t 
 func TestWithoutTheProviderAClockThatShowsTheTimeOfTheLastBlockLeavesASuccessUnchecked(t *testing.T) {
 	w := newRenamed(t)
 	w.provider.Kill()
-	status := w.undoneAt(0, 2*time.Second)
+	status := w.undoneAt(0)
 	require.Equal(t, client.StatusUnchecked, status)
 }

@@ -201,29 +201,6 @@ func askAround[T any](ctx context.Context, p *Pool, timing Timing, flow *inflow,
 	return none, outcome
 }
 
-// AskFresh is Ask for answers that can be true and yet poor, such as an old one from a node that is
-// cut off. If judge is not content it tries a few more nodes, and returns the highest ranked.
-func AskFresh[T any](ctx context.Context, p *Pool, wait time.Duration, do Call[T], judge func(T) (rank uint64, content bool)) (T, error) {
-	best, err := Ask(ctx, p, wait, do)
-	if err != nil {
-		return best, err
-	}
-	bestRank, content := judge(best)
-	// Having an answer already, the caller should not wait long for a better one.
-	ctx, cancel := context.WithTimeout(ctx, 3*HedgeAfter)
-	defer cancel()
-	for asked := 1; !content && asked < min(Opinions, len(p.All())); asked++ {
-		p.MoveOn()
-		if next, err := Ask(ctx, p, 0, do); err == nil {
-			var rank uint64
-			if rank, content = judge(next); rank >= bestRank {
-				best, bestRank = next, rank
-			}
-		}
-	}
-	return best, nil
-}
-
 // surveyWithin is how long a call to all waits for nodes that are frozen or cut off.
 const surveyWithin = 3 * time.Second
 
