@@ -19,18 +19,30 @@ const (
 // few hundred small transactions could keep every validator busy for seconds.
 const baseWork, baseResultBytes, mostGrowth = 600_000, 6 << 20, 4
 
+// From ProvenRules on, a block on a large state also has a limit on the different keys that its application touches, since
+// each may take a read of the disk, of about 0.1 ms. A payment's bytes make room for four keys, and it needs two.
+const baseKeys, txBytesPerKey = 16_000, 32
+
+// LargeStateBytes is the size of state from which keys are counted. A node holds all of a smaller one in memory.
+const LargeStateBytes = 128 << 20
+
 // BlockUse is how much of a block its transactions have taken so far.
 type BlockUse struct {
 	Txs, TxBytes, ResultBytes int
 	Work                      uint64
+	// Keys is 0 unless they are counted.
+	Keys int
 }
+
+// MostKeys returns the number of keys at which the block is full.
+func (u *BlockUse) MostKeys() int { return baseKeys + u.TxBytes/txBytesPerKey }
 
 // HasRoom reports whether the block may take one more transaction, of so many bytes, under a version of the rules.
 func (u *BlockUse) HasRoom(rules uint32, txBytes int) bool {
 	if rules < AssetRules {
 		return u.Txs < 32_768 && u.TxBytes+txBytes <= 5<<20 && u.Work < baseWork && u.ResultBytes < baseResultBytes
 	}
-	return u.Txs < MaxBlockTxs && u.TxBytes+txBytes <= MaxBlockTxBytes &&
+	return u.Txs < MaxBlockTxs && u.TxBytes+txBytes <= MaxBlockTxBytes && u.Keys < u.MostKeys() &&
 		u.Work < u.grown(baseWork) && uint64(u.ResultBytes) < u.grown(baseResultBytes)
 }
 

@@ -47,6 +47,7 @@ type execution struct {
 	// rules have the application that runs this block.
 	rules Rules
 	draft *state.Draft
+	keys  keyCounter
 	run   *app.Run
 	role  *Block
 	// own writes the ledger's own records, in a run apart, since they do not count as growth.
@@ -81,7 +82,7 @@ type execution struct {
 func (m *Machine) newExecution(rules Rules, time chain.Time) *execution {
 	x := &execution{Machine: m, rules: rules, draft: m.tree.Draft(), room: m.head.Room, used: m.head.open.used}
 	moment := app.Moment{Domain: m.head.Domain, Height: m.head.NextTurn(), Time: time, Version: m.head.Terms.Version, Rules: m.head.Rules}
-	x.run = app.NewRun(x.draft).Serve(rules.Application)
+	x.run = app.NewRun(x.store()).Serve(rules.Application)
 	x.app = x.run.Context(app.Namespace, moment)
 	x.role = &Block{Context: x.run.Context(rules.Role.Namespace(), moment), Number: m.head.Height + 1, Previous: &m.head.Outcome, execution: x}
 	return x
@@ -202,9 +203,9 @@ func (x *execution) try(budget uint64, do func() error) (work uint64, err error)
 
 // runApplication restores the context afterwards, since a handler could have overwritten any of it.
 func (x *execution) runApplication(sender chain.Address, budget uint64, handler func(*app.Context) error) error {
-	x.app.Sender = sender
+	x.app.Sender, x.keys.isOn = sender, true
 	work, err := x.try(budget, func() error { return handler(x.app) })
-	*x.app = x.untouched
+	*x.app, x.keys.isOn = x.untouched, false
 	x.used.Work += work
 	return err
 }
