@@ -23,6 +23,9 @@ done
 harbor-lab layout --hosts 198.18.0.1,198.18.0.1,198.18.0.1,198.18.0.2 --index 0,1,2,3 --seed $RANDOM --genesis "$(date +%s)" \
   --consumers 1 --accounts "$accounts" >/dev/null
 echo "layout: $SECONDS s"
+# Faults are ordered from a home that has v3 alone, as its host would.
+mkdir -p "$work/far/devnet"
+ln -s "$HARBOR_HOME"/devnet/{plan.json,v3} "$work/far/devnet"
 spaces=("$near" "$near" "$near" "$far")
 for i in 0 1 2 3; do
   ip netns exec "${spaces[i]}" harbor validator run --home "$HARBOR_HOME/devnet/v$i" >"$work/v$i.log" 2>&1 &
@@ -33,10 +36,14 @@ for i in 0 1 2 3; do
   started+=($!)
 done
 
-nodes() { harbor devnet nodes --json | jq -r ".[] | select(.ledger == \"quill\") | .$1"; }
-metric() { ip netns exec $near curl -sm 1 "$api/metrics" | awk "/^harbor_$1[{ ]/ { print \$2 }"; }
+nodes() {
+  for i in 0 1 2 3; do
+    { ip netns exec "${spaces[i]}" harbor validator status --home "$HARBOR_HOME/devnet/v$i" --json 2>/dev/null || true; } | jq -r ".nodes[1].$1"
+  done
+}
+metric() { ip netns exec $far curl -sm 1 --noproxy '*' http://198.18.0.2:26033/metrics | awk "/^harbor_$1[{ ]/ { print \$2 }"; }
 since() { awk "BEGIN { printf \"%.1f\", $EPOCHREALTIME - $1 }"; }
-fault() { harbor-lab fault "$1" --validator v3 --ledger quill >/dev/null; }
+fault() { ip netns exec $far harbor-lab fault "$1" --home "$work/far" --ledger quill >/dev/null; }
 await() { until [ "$(metric "$1" || true)" = 1 ]; do sleep 0.1; done; }
 load=(ip netns exec "$near" harbor-lab load --ledger quill --new-payees 10% --json)
 
@@ -63,9 +70,11 @@ strike() {
   local loading=$! began
   started+=("$loading")
   sleep $((5 + RANDOM % 15))
-  fault kill && "$@"
+  fault kill
+  "$@"
   began=$EPOCHREALTIME
-  fault restart && await caught_up && await signing
+  fault restart 2>/dev/null || true # It gives up waiting after 30 s.
+  await caught_up && await signing
   echo "signs after $(since "$began") s, at height $(metric height), with a peak of $(used | awk 'END { printf "%d", $3 / 1024 }') MiB"
   kill "$loading"
   wait "$loading" || true
@@ -80,8 +89,6 @@ damage() {
 }
 
 began=$EPOCHREALTIME
-sleep 1
-api=$(nodes api | tail -n 1)
 await caught_up && await signing
 echo "first start: $(since "$began") s"
 sleep 10
