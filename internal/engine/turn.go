@@ -48,6 +48,10 @@ func (e *Engine) advance() {
 
 // step runs the parts that move consensus on, until one changes what those before it go by. It reports whether one did.
 func (e *Engine) step(h *height.Height, alarm *pace.Alarm) bool {
+	if err := e.sync.Mend(e.head.Height, alarm); err != nil {
+		e.fail(err)
+		return true
+	}
 	e.seat.LookForTwin(h)
 	if e.judge(h) || e.finalize(h) || e.resolve(h, alarm) || e.replayEarly() || e.voter.Vote(h, alarm) {
 		return true

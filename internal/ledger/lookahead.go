@@ -10,10 +10,13 @@ import (
 // lookAheadTxs is enough to keep memory busy, and few enough that what they touch stays in the cache.
 const lookAheadTxs = 32
 
+// pagedLookAheadTxs is for a state on disk, where each wait costs as much as six reads do.
+const pagedLookAheadTxs = 256
+
 // A window is the memory that lookAhead uses again and again.
 type window struct {
 	decoder decoder
-	txs     [lookAheadTxs]decodedTx
+	txs     [pagedLookAheadTxs]decodedTx
 	// fetched only keeps the compiler from dropping the reads that it adds up.
 	fetched uint64
 }
@@ -23,8 +26,12 @@ type window struct {
 func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
 	return func(yield func(decodedTx) bool) {
 		w := &x.ahead
-		defer clear(w.txs[:])
-		for next := range slices.Chunk(txs, len(w.txs)) {
+		width := lookAheadTxs
+		if x.tree.IsOnDisk() {
+			width = pagedLookAheadTxs
+		}
+		defer clear(w.txs[:width])
+		for next := range slices.Chunk(txs, width) {
 			for _, tx := range next {
 				w.fetched += x.saved.prefetch(&tx.ID) + x.recent.groups[groupOf(&tx.ID)].prefetch(&tx.ID)
 			}
@@ -32,7 +39,7 @@ func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
 			for i, tx := range next {
 				runFor(tx, func() { w.txs[i] = x.prepare(tx) })
 			}
-			x.draft.Prefetch(x.hints.Take())
+			x.store().Prefetch(x.hints.Take())
 			for _, tx := range w.txs[:len(next)] {
 				if !yield(tx) {
 					return

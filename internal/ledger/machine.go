@@ -70,7 +70,7 @@ func Start(rules Rules, genesis *chain.Genesis, tree *state.Tree) (*Machine, err
 	if head.Outcome, err = rules.Role.Start(run.Context(rules.Role.Namespace(), moment), genesis); err != nil {
 		return nil, err
 	}
-	if head.Room = measure(draft.Entries).after(0, head.StateTerms); head.Rules > chain.FirstRules {
+	if head.Room = measure(draft.Skim).after(0, head.StateTerms); head.Rules > chain.FirstRules {
 		head.Room.setDefaultLimit(genesis.Ledger)
 	}
 	own, before := run.Context(namespace, moment), &Head{Hash: head.Hash}

@@ -10,6 +10,14 @@ import (
 // longestPause bounds how long blocks have the link to themselves after snapshots have outrun it.
 const longestPause = time.Hour
 
+// stateBytesPerTurn is how much of a state, as a Room counts it, a node can take in while it could run one busy turn's blocks.
+const stateBytesPerTurn = 8 << 20
+
+// blocksWorth returns how many blocks take as long to run as a state of the head's size takes to fetch.
+func blocksWorth(head *ledger.Head) uint64 {
+	return head.Room.Size / stateBytesPerTurn * max(head.Height/head.NextTurn(), 1)
+}
+
 // A chase is the record of downloads that ended because their sources had moved on to newer snapshots.
 type chase struct {
 	lost time.Duration
@@ -27,7 +35,7 @@ func (c *chase) lose(spent, now time.Duration) {
 // validators whose offers have not failed. Without any, the sources take turns, so that no number of
 // false offers can hide a true one.
 func (s *Sync) chooseSnapshot(head *ledger.Head, now time.Duration) *restore {
-	above := head.Height + s.config.SnapshotGap
+	above := head.Height + max(s.config.SnapshotGap, blocksWorth(head))
 	if s.behindSince != never && now >= s.behindSince+s.stuckAfter(kindBody) {
 		above = head.Height
 	} else {

@@ -281,6 +281,10 @@ func (s *Sync) gather() (Found, error) {
 		return Found{}, nil
 	}
 	s.restore, s.download, s.blocksResumeAt, s.chase = nil, nil, 0, chase{}
+	if d.pages != nil {
+		// On a slow link the ledger is by now so far ahead that another jump would seem worth it, and so on for ever.
+		s.chase.resumeAt = now + (now - r.startedAt)
+	}
 	d.remove()
 	defer d.dropPages()
 	tree, err := d.chunks.Tree()

@@ -29,10 +29,15 @@ const (
 type Snapshots struct {
 	// Large takes the states that are too large for memory, whether loaded or fetched.
 	Large largestate.Folder
-	fs    disk.FS
+	// Damage is set while the state in use waits for pages from peers. No block runs meanwhile.
+	Damage *state.Damage
+
+	fs disk.FS
 	// heights are in descending order.
 	heights []uint64
 	open    map[uint64]openSnapshot
+	// checkpoints are offered in the place of snapshots, the newest first. They end with the process.
+	checkpoints []*Checkpoint
 
 	isInterrupted atomic.Bool
 }
@@ -172,6 +177,11 @@ func (s *Snapshots) Load(height uint64) (*state.Tree, *chain.CertifiedHeader, er
 
 // reader returns the work of answering a request, which may run on another goroutine.
 func (s *Snapshots) reader(want wire.WantChunk) func() *wire.Chunk {
+	for _, c := range s.checkpoints {
+		if c.Height == want.Height {
+			return c.reader(want)
+		}
+	}
 	file, err := s.file(want.Height)
 	return func() *wire.Chunk {
 		answer := &wire.Chunk{WantChunk: want}
@@ -189,6 +199,7 @@ func (s *Snapshots) reader(want wire.WantChunk) func() *wire.Chunk {
 
 // Close closes the files.
 func (s *Snapshots) Close() (err error) {
+	s.Withdraw()
 	for height, file := range s.open {
 		delete(s.open, height)
 		err = errors.Join(err, file.closer.Close())

@@ -62,6 +62,7 @@ type Sync struct {
 	belief   belief
 	anchor   anchor
 	trial    *trial
+	mending  *mending
 	// blocksResumeAt is 0 until a download begins, and again once one has succeeded.
 	blocksResumeAt time.Duration
 	// mayGiveUpAt is when a restore may next be ended before it is stuck.
@@ -162,6 +163,9 @@ type Hold struct {
 // Advance sends the requests that are due, and returns what it has found, if anything, and when to
 // call again. An error is the disk's.
 func (s *Sync) Advance(head *ledger.Head, hold Hold, now time.Duration) (found Found, wake time.Duration, err error) {
+	if s.config.Snapshots.Damage != nil {
+		return Found{}, never, nil
+	}
 	if head.Height == s.asker.head && now < s.wake && (hold == s.hold || s.behindSince == never) {
 		return Found{}, s.wake, nil
 	}

@@ -51,7 +51,7 @@ func (w *Watcher) sendStatus(h *height.Height, to peerset.Audience, ask bool) {
 	}
 	status := &wire.Status{
 		Position: w.Seat.Position(h), Locked: w.Seat.LockRank(h), Ask: ask, Current: w.CaughtUp(), Rules: chain.NewestRules,
-		First: w.Blocks.First(), Final: w.Blocks.Last(), Snapshots: w.Snapshots.Heights(),
+		First: w.Blocks.First(), Final: w.Blocks.Last(), Snapshots: w.Snapshots.Offered(),
 	}
 	w.Out.Send(outbox.Control, to, &wire.Message{Status: status})
 }

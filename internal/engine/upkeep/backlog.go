@@ -19,4 +19,5 @@ func (k *Keeper) Leave() Backlog {
 // Inherit takes the place of Load.
 func (k *Keeper) Inherit(left Backlog) {
 	k.tree, k.txs, k.horizon, k.lacksSnapshot = left.tree, left.txs, left.horizon, left.lacksSnapshot
+	k.Snapshots.Damage = k.tree.Damage()
 }

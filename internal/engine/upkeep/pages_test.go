@@ -154,7 +154,7 @@ func TestAPowerCutOrAFullDiskAtAnyStepOfTheMoveToPagesLosesNothing(t *testing.T)
 	}
 }
 
-func TestADamagedPageIsRebuiltFromTheSnapshotAtTheNextStart(t *testing.T) {
+func TestADamagedPageThatNoPeerGivesIsRebuiltFromTheSnapshot(t *testing.T) {
 	fs := pagedDisk(t)
 	for _, name := range pagedFiles(fs) {
 		file, _ := fs.Open(name)
@@ -163,6 +163,7 @@ func TestADamagedPageIsRebuiltFromTheSnapshotAtTheNextStart(t *testing.T) {
 		}
 	}
 	require.ErrorIs(t, restart(t, fs, true, 10).machine.State().Verify(), pagestore.ErrDamaged)
+	require.True(t, restart(t, fs, true, 10).HoldsBlocks(), "no block may run while peers are asked")
 	restart(t, fs, true, 6).runTo(10)
 	restart(t, fs, true, 10)
 }
@@ -211,4 +212,16 @@ func TestSnapshotsOfALargerStateAreRarer(t *testing.T) {
 		}
 		require.Len(t, taken[1:], want)
 	}
+}
+
+func TestACheckpointForPeersWaitsForOneThatIsBeingWritten(t *testing.T) {
+	s := restart(t, pagedDisk(t), true, 10)
+	require.Equal(t, []uint64{6, 4}, s.Snapshots.Offered())
+	for range 5 {
+		s.block()
+	}
+	require.False(t, s.HoldsBlocks())
+	s.doChores()
+	require.Equal(t, []uint64{14, 12}, s.Snapshots.Offered())
+	s.runTo(16)
 }

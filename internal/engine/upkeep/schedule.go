@@ -41,3 +41,16 @@ func isRareSnapshotDue(height, newest uint64, slot uint8, stateBytes, fixedStep 
 	offset := slotOffset * uint64(slot)
 	return (height+offset)/period > (newest+offset)/period
 }
+
+// fetchedPerTurn is how much of a state, as a Room counts it, a link of 50 Mbit/s carries in a turn of one second.
+const fetchedPerTurn = 16 << 20
+
+// isOfferDue reports whether peers are to be offered the checkpoint that ends a turn. The period doubles with the state, so
+// that a download can finish within one.
+func isOfferDue(turn uint64, slot uint8, stateBytes, fixedPeriod uint64) bool {
+	period := cmp.Or(fixedPeriod, quietBlocks)
+	for period*fetchedPerTurn < stateBytes {
+		period *= 2
+	}
+	return (turn+slotOffset*uint64(slot))%period == 0
+}

@@ -42,14 +42,15 @@ type Keeper struct {
 	// txs counts the transactions that a restart would replay.
 	txs     uint64
 	writing bool
-	// tree is the state in use, and saving is the same while a checkpoint of it is being written.
-	tree, saving *state.Tree
-	// waiting starts a checkpoint that cannot be put off, once the last has been written.
-	waiting func()
+	// tree is the state in use. Of its savings, the first is being written and at most two wait.
+	tree    *state.Tree
+	savings []saving
+	// offering says that a checkpoint is being made ready for peers.
+	offering bool
 	// lacksSnapshot says that the state has come from peers or a snapshot was interrupted, and none has been begun since.
 	lacksSnapshot bool
-	// lastTried is the height of the last snapshot that was begun, which may have been too large to write.
-	lastTried uint64
+	// triedTurn is that of the last snapshot of pages that was begun, which may have been too large to write.
+	triedTurn uint64
 	// horizon is the newest of the provider's that the node has seen.
 	horizon uint64
 	// pruned is whether blocks have been dropped since the start, or since the newest snapshot.
@@ -81,7 +82,7 @@ func (k *Keeper) Load(rules ledger.Rules, firstState func() (*state.Tree, error)
 		return nil, nil, fmt.Errorf("dropping old blocks: %w", err)
 	}
 	if machine != nil {
-		k.tree = machine.State()
+		k.tree, k.Snapshots.Damage = machine.State(), machine.State().Damage()
 		return machine, commit, nil
 	}
 	tree, err := CheckedFirstState(k.Genesis, firstState)
@@ -190,9 +191,9 @@ func (k *Keeper) noteHorizon(header *chain.Header) {
 // Adopt takes a machine whose state has come from peers, in the place of the last.
 func (k *Keeper) Adopt(machine *ledger.Machine, commit *chain.Certificate) {
 	// Somebody may still be reading the old tree, so its files are left for the garbage collector to close.
-	k.tree, k.saving, k.waiting, k.lacksSnapshot = machine.State(), nil, nil, true
-	if k.tree.IsOnDisk() {
-		k.checkpoint(machine, commit)
+	k.tree, k.savings, k.lacksSnapshot = machine.State(), nil, true
+	if k.Snapshots.Withdraw(); k.tree.IsOnDisk() {
+		k.checkpoint(machine, commit, saving{isOffered: true})
 	} else {
 		k.snapshot(machine, commit)
 	}
@@ -210,7 +211,7 @@ func (k *Keeper) snapshot(machine *ledger.Machine, commit *chain.Certificate) {
 // writeSnapshot releases the version, and then calls released.
 func (k *Keeper) writeSnapshot(header *chain.CertifiedHeader, version *state.Version, released func()) {
 	head := &header.Header
-	k.writing, k.lacksSnapshot, k.lastTried = true, false, head.Height
+	k.writing, k.lacksSnapshot = true, false
 	var err error
 	k.Chore(func() {
 		defer released()

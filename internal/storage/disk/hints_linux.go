@@ -11,3 +11,10 @@ func (f file) Reserve(offset, length int64) {
 func (f file) evict(offset, length int64) {
 	_ = unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_DONTNEED)
 }
+
+// Advice may fail freely as well.
+func (f file) expectScatteredReads() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
+
+func (f file) startRead(offset, length int64) {
+	_ = unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_WILLNEED)
+}

@@ -18,9 +18,14 @@ import (
 	"harbor/internal/storage/state"
 )
 
-// doubtName is an empty file, which says that a read has failed. The next start then checks every page, where it
-// would otherwise stop at the same one again and again.
-const doubtName = "doubted"
+// Two empty files carry a failure over a restart.
+const (
+	// doubtName says that a read has failed. The next start then checks every page, where it would otherwise stop at the
+	// same one again and again.
+	doubtName = "doubted"
+	// mendingName takes its place while peers are asked for the pages that failed. A start that finds it gives those up.
+	mendingName = "mending"
+)
 
 // ErrNotStored says that a state was sound, but that the folder could not take it.
 var ErrNotStored = errors.New("cannot put the state in the data folder")
@@ -31,15 +36,22 @@ type Folder struct {
 	// FromBytes is the size of snapshot from which a state is large.
 	FromBytes int64
 	Limits    state.Limits
+	// OfferEvery, if not 0, is the number of blocks between the checkpoints that peers may fetch.
+	OfferEvery uint64
 	// OnFailure, if set, hears of each failed read of a state in use, on the reader's goroutine.
 	OnFailure func(error)
 	Log       *slog.Logger
 }
 
-// In returns a real node's Folder. A state goes to disk at about the size at which it would outgrow the cache,
-// which is three million balances. See journal/paged-state.md.
+// Usual has the sizes of a real node's Folder. A state goes to disk at about three million balances. The cache holds the
+// stub of every page of a hundred million, and as much again of what is in use. See journal/paged-state.md. Only tests change it.
+var Usual = Folder{FromBytes: 96 << 20, Limits: state.Limits{CacheBytes: 224 << 20, DeltaBytes: 112 << 20}}
+
+// In returns a real node's Folder.
 func In(fs disk.FS, log *slog.Logger, onFailure func(error)) Folder {
-	return Folder{FS: fs, Log: log, FromBytes: 96 << 20, Limits: state.Limits{CacheBytes: 256 << 20, DeltaBytes: 128 << 20}, OnFailure: onFailure}
+	f := Usual
+	f.FS, f.Log, f.OnFailure = fs, log, onFailure
+	return f
 }
 
 // Takes reports whether a state belongs on disk, by the size of its snapshot.
@@ -103,7 +115,8 @@ func (i *Import) Tree() (tree *state.Tree, err error) {
 }
 
 // Resume returns the folder's state with its note, or nil if there is none. It deletes what an import left
-// unfinished, and a state that it finds damaged, for which the error wraps pagestore.ErrDamaged.
+// unfinished, and a state that it finds damaged, for which the error wraps pagestore.ErrDamaged. A state that peers could mend
+// is returned, and has a Damage.
 func (f Folder) Resume() (*state.Tree, []byte, error) {
 	if f.FS == nil {
 		return nil, nil, nil
@@ -142,12 +155,12 @@ func (f Folder) open(files numbered) (*state.Tree, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	if slices.Contains(names, mendingName) {
+		return nil, nil, files.explain(fmt.Errorf("%w, and peers did not mend it", pagestore.ErrDamaged))
+	}
 	tree, note, err := state.Open(files, f.Limits)
 	if err == nil && slices.Contains(names, doubtName) {
-		if err = tree.Verify(); err == nil {
-			err = files.Remove(doubtName)
-		}
-		if err != nil {
+		if err = inspect(tree, files); err != nil {
 			tree.Close()
 		}
 	}
@@ -160,8 +173,21 @@ func (f Folder) open(files numbered) (*state.Tree, []byte, error) {
 			_ = mark.Close()
 		}
 		if f.OnFailure != nil {
-			f.OnFailure(fmt.Errorf("%w; the next start checks every page, and rebuilds the state if it must", files.explain(cause)))
+			f.OnFailure(fmt.Errorf("%w; the next start checks every page, and replaces those that fail", files.explain(cause)))
 		}
 	})
 	return tree, note, nil
+}
+
+// inspect checks every page of a state that is in doubt. It fails only if they must all be made again.
+func inspect(tree *state.Tree, files numbered) error {
+	err := tree.Verify()
+	if damage := tree.Damage(); damage != nil {
+		damage.OnMended = func() error { return files.Remove(mendingName) }
+		return files.Rename(doubtName, mendingName)
+	}
+	if err != nil {
+		return err
+	}
+	return files.Remove(doubtName)
 }

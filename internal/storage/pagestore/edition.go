@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -160,11 +161,29 @@ func (f *folder) remove(isUnwanted func(serial int) bool) {
 
 // Read returns a page, which is valid until the buffer's next use. A number that is not in use has an empty page.
 func (e *Edition) Read(number Number, buffer *Buffer) ([]byte, error) {
-	shelf, slot := number.place()
-	if shelf >= len(e.shelves) || !e.shelves[shelf].holds(slot) {
-		return nil, nil
+	s, slot, err := e.shelfOf(number)
+	if s == nil {
+		return nil, err
 	}
-	return e.shelves[shelf].read(slot, buffer)
+	return s.read(slot, buffer)
+}
+
+// shelfOf returns nil for a number that is not in use.
+func (e *Edition) shelfOf(number Number) (*shelf, int, error) {
+	place, slot := number.place()
+	if place >= len(e.shelves) {
+		return nil, 0, nil
+	}
+	s := e.shelves[place]
+	if s.loadOnce != nil {
+		if err := s.loadOnce(); err != nil {
+			return nil, 0, err
+		}
+	}
+	if !s.holds(slot) {
+		return nil, 0, nil
+	}
+	return s, slot, nil
 }
 
 // Size returns the bytes of the pages as they were last written whole, and of the deltas in memory.
@@ -182,6 +201,17 @@ func (e *Edition) Share() *Edition {
 		s.file.users.Add(1)
 	}
 	return &Edition{folder: e.folder, count: e.count, shelves: slices.Clone(e.shelves)}
+}
+
+// ShareFiles is Share for a hold that may lie unused for long. It keeps only the files, and reads a shelf's
+// indexes and deltas again when it needs them. It can be read and shared, and nothing else.
+func (e *Edition) ShareFiles() *Edition {
+	shared := e.Share()
+	for i, s := range shared.shelves {
+		bare := &shelf{file: s.file, class: s.class, lastIndex: s.lastIndex}
+		bare.loadOnce, shared.shelves[i] = sync.OnceValue(bare.load), bare
+	}
+	return shared
 }
 
 // Close ends the edition, which nobody may be reading. A second call does nothing.

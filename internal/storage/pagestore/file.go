@@ -43,6 +43,7 @@ func openFile(fs disk.FS, serial int) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
+	disk.ExpectScatteredReads(opened)
 	f := &file{File: opened, serial: serial}
 	f.users.Store(1)
 	return f, nil

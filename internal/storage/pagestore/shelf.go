@@ -34,6 +34,8 @@ type shelf struct {
 	deltas []byte
 	// liveBytes adds up the pages in use, as they were last written whole.
 	liveBytes int
+	// loadOnce is set if the three fields above are filled only by its first call.
+	loadOnce func() error
 }
 
 // A slot is free if its extent is empty.
@@ -73,14 +75,22 @@ func (s *shelf) read(slot int, b *Buffer) (page []byte, err error) {
 		return nil, err
 	}
 	var room [maxDeltas][]byte
-	for _, edits := range slices.Backward(s.deltasOf(slot, room[:0])) {
+	if !b.apply(s.deltasOf(slot, room[:0])) {
+		return nil, s.file.damagedAt(at)
+	}
+	return b.page, nil
+}
+
+// apply edits the page with some deltas, which are listed newest first, and reports whether they fit it.
+func (b *Buffer) apply(deltas [][]byte) bool {
+	for _, edits := range slices.Backward(deltas) {
 		edited, fits := appendEdited(b.spare[:0], b.page, edits)
 		if !fits {
-			return nil, s.file.damagedAt(at)
+			return false
 		}
 		b.page, b.spare = edited, b.page
 	}
-	return b.page, nil
+	return true
 }
 
 func (s *shelf) setPage(number int, at extent) {

@@ -13,6 +13,8 @@ const (
 	fullShelfBytes = 32 << 20
 	// slackBytes is the waste that any file may have.
 	slackBytes = 64 << 10
+	// orderedAtOnce is how many pages a rewrite fetches together. A block's own reads may have to wait behind them.
+	orderedAtOnce = 256
 )
 
 // A Writer makes one edition. A folder has one at a time, which belongs to one goroutine. After a
@@ -197,6 +199,9 @@ func (w *Writer) rewrite(shelf int) {
 	w.next.shelves[shelf], w.batches[shelf] = fresh, nil
 	b, buffer := w.batch(shelf), new(Buffer)
 	for slot := 0; slot < len(old.slots) && w.err == nil; slot++ {
+		if slot%orderedAtOnce == 0 {
+			old.order(slot, slot+orderedAtOnce)
+		}
 		if old.holds(slot) {
 			var page []byte
 			if page, w.err = old.read(slot, buffer); w.err == nil {

@@ -80,6 +80,21 @@ func decodeManifest(raw []byte) (*manifest, error) {
 	return &m, nil
 }
 
+// add takes the next chunk's span.
+func (m *manifest) add(span state.Span) {
+	if len(span.Next) > 0 {
+		m.Cuts = append(m.Cuts, span.Next)
+	}
+}
+
+func (m *manifest) encode() ([]byte, error) {
+	encoded := codec.Encode(m)
+	if _, err := decodeManifest(encoded); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrTooLarge, err)
+	}
+	return encoded, nil
+}
+
 func (m *manifest) chunks() int { return len(m.Cuts) + 1 }
 
 func (m *manifest) roughBytes() int64 { return int64(m.chunks()) * chunkBytes }

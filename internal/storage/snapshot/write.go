@@ -27,13 +27,10 @@ func write(w io.Writer, v *state.Version, note []byte, chunkBytes int) error {
 			return out.err
 		}
 		end.ChunkSizes = append(end.ChunkSizes, uint32(len(chunk)))
-		if len(span.Next) > 0 {
-			cuts.Cuts = append(cuts.Cuts, span.Next)
-		}
+		cuts.add(span)
 	}
-	end.Manifest = codec.Encode(&cuts)
-	if _, err := decodeManifest(end.Manifest); err != nil {
-		return fmt.Errorf("%w: %w", ErrTooLarge, err)
+	if end.Manifest, out.err = cuts.encode(); out.err != nil {
+		return out.err
 	}
 	encoded := codec.Encode(&end)
 	out.write(encoded)

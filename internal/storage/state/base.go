@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -88,7 +89,8 @@ func (r run) partFor(stub leaf) run {
 // A scratch holds one run as a trie of its own, with its hashes.
 type scratch struct {
 	view
-	// page is where the run came from.
+	// opened is the run that open found, and page where it came from.
+	opened   run
 	page     pagestore.Number
 	arena    arena
 	rehasher rehasher
@@ -110,16 +112,27 @@ func (s *scratch) hold(r run) chain.Hash {
 // open holds what a stub stands for. It checks that against the stub's hash, and so against the state's root.
 func (s *scratch) open(b *base, stub leaf) error {
 	found, page, err := b.find(stub, &s.buffer)
-	if s.page = page; err == nil && s.hold(found) != stub.stubHash() {
+	if s.opened, s.page = found, page; err == nil && s.hold(found) != stub.stubHash() {
 		err = damagedBelow(stub)
 	}
 	return b.report(err)
 }
 
-// readsAtOnce is how many reads one caller has the disk work on.
-const readsAtOnce = 16
+// order has the disk fetch the pages of those stubs of a run that stand for at least so many bytes of proof.
+func (b *base) order(r run, leastBytes int) {
+	order := b.edition.Order()
+	for l := range r.leaves {
+		if l.isStub() && l.proofBytes() >= leastBytes {
+			order.Add(l.page())
+		}
+	}
+	order.Send()
+}
 
-// sideBySide does some jobs that each wait for the disk, and returns the error of the first that failed.
+// pagesPerThread is enough hashing to be worth waking a thread for.
+const pagesPerThread = 64
+
+// sideBySide does a job for each of some pages, and returns the error of the first that failed.
 func sideBySide(jobs int, do func(job int) error) error {
 	var taken atomic.Int64
 	errs := make([]error, jobs)
@@ -129,7 +142,7 @@ func sideBySide(jobs int, do func(job int) error) error {
 		}
 	}
 	var others sync.WaitGroup
-	for range min(jobs, readsAtOnce) - 1 {
+	for range min(jobs/pagesPerThread, runtime.GOMAXPROCS(0)) - 1 {
 		others.Go(work)
 	}
 	work()

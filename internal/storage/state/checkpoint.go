@@ -20,23 +20,29 @@ type Checkpoint struct {
 	saved   *base
 }
 
-// Checkpoint starts to save the committed state of a tree that Open returned. It belongs to the writer, and
-// takes no time. The caller must call Write, and may start no other checkpoint until that has returned.
+// Checkpoint starts to save the committed state of a tree that Open returned. It belongs to the writer, and takes no
+// time. The caller must call Write. It may start further checkpoints meanwhile, but writes them one at a time, in order.
 func (t *Tree) Checkpoint() (*Checkpoint, error) {
 	p := t.paging
-	if p == nil || p.isSaving.Swap(true) {
-		return nil, errors.New("the state has no folder, or its last checkpoint is still being written")
+	if p == nil {
+		return nil, errors.New("the state has no folder")
 	}
 	p.takeUpCheckpoint()
 	p.grownBytes = 0
-	return &Checkpoint{paging: p, from: p.base, version: t.Pin(), written: slices.Clone(p.unsaved)}, nil
+	return &Checkpoint{paging: p, version: t.Pin(), written: slices.Clone(p.unsaved)}, nil
 }
 
 // Write saves what has changed since the last checkpoint, with the caller's note. It may run on any goroutine
 // while commits go on. If it fails, the tree is as it was, and the next checkpoint saves these changes too.
 func (c *Checkpoint) Write(note []byte) error {
-	defer c.paging.isSaving.Store(false)
 	defer c.version.Release()
+	if !c.paging.saving.TryLock() {
+		return errors.New("the state's last checkpoint is still being written")
+	}
+	defer c.paging.saving.Unlock()
+	if c.from = c.paging.newest; c.from.generation > c.version.generation.number {
+		return errors.New("a later checkpoint of the state has been written")
+	}
 	err := c.write(note)
 	if errors.Is(err, pagestore.ErrDamaged) || disk.IsUnreadable(err) {
 		return c.from.report(err)
@@ -44,34 +50,31 @@ func (c *Checkpoint) Write(note []byte) error {
 	return err
 }
 
-// Saved returns a second tree on the pages that Write has saved, with nothing in memory. It is for a long read, and must
-// not be changed. The call comes before the next checkpoint begins, and the caller closes the tree.
-func (c *Checkpoint) Saved() *Tree {
-	shared := *c.saved
-	shared.edition = shared.edition.Share()
-	tree := &Tree{paging: &paging{base: &shared}}
-	tree.publish(tree.arena.plant(shared.root), shared.generation)
-	return tree
-}
-
 func (c *Checkpoint) write(note []byte) error {
 	g := c.version.held()
 	m := merger{from: c.from, state: &g.view, packer: packer{writer: c.from.edition.Next(), pageBytes: c.paging.pageBytes, scratch: new(scratch)}}
 	defer m.writer.Abandon()
-	root, err := m.merge(0, c.from.root, c.keys())
+	keys := c.keys()
+	root, err := m.merge(0, g.root, child{keys: keys, page: c.from.root, below: childrenOf(c.from.root, keys)})
 	if err != nil {
 		return err
 	}
 	saved, err := m.commit(m.fit(root), g.hash, note, c.paging.limits.DeltaBytes)
 	if err == nil {
 		c.saved, saved.generation, saved.onFailure = saved, g.number, c.from.onFailure
-		c.paging.saved.Store(saved)
+		c.paging.newest = saved
+		if skipped := c.paging.saved.Swap(saved); skipped != nil {
+			skipped.edition.Close()
+		}
 	}
 	return err
 }
 
 func (c *Checkpoint) keys() (keys [][]byte) {
 	for _, written := range c.written {
+		if written.generation <= c.from.generation {
+			continue
+		}
 		for rest := written.keys; len(rest) > 0; rest = rest[1+int(rest[0]):] {
 			keys = append(keys, rest[1:][:rest[0]])
 		}
@@ -92,39 +95,42 @@ type merger struct {
 }
 
 type level struct {
-	merged   run
-	children []child
-	buffers  []pagestore.Buffer
+	merged  run
+	buffers []pagestore.Buffer
 }
 
 // A child is a page below another, with the written keys that fall in it.
 type child struct {
 	stub leaf
 	keys [][]byte
-	page run
+	// page and below are set once it has been read.
+	page  run
+	below []child
 }
 
-// merge returns a run with the present entries of some keys. That is valid until the next call for its depth.
-func (m *merger) merge(depth int, old run, keys [][]byte) (run, error) {
+// merge returns a page with the present entries of its written keys. That is valid until the next call for its depth.
+// In the trie, the way to each of those keys passes the node above.
+func (m *merger) merge(depth int, above ref, old child) (run, error) {
 	if depth == len(m.levels) {
 		m.levels = append(m.levels, new(level))
 	}
 	here := m.levels[depth]
-	if err := here.readChildren(m.from, old, keys); err != nil {
+	if err := here.read(m.from, old.below); err != nil {
 		return nil, err
 	}
-	out, children := here.merged[:0], here.children
-	for l := range old.leaves {
+	out, keys, children := here.merged[:0], old.keys, old.below
+	for l := range old.page.leaves {
 		for ; len(keys) > 0 && bytes.Compare(keys[0], l.key()) < 0; keys = keys[1:] {
-			out = m.appendPresent(out, keys[0])
+			out = m.appendPresent(out, above, keys[0])
 		}
 		switch {
 		case len(keys) > 0 && l.isSubtree() && l.hides(keys[0]):
-			merged, err := m.merge(depth+1, children[0].page, children[0].keys)
+			nearer := m.towards(above, l.key(), l.top())
+			merged, err := m.merge(depth+1, nearer, children[0])
 			if err != nil {
 				return nil, err
 			}
-			out, keys, children = m.appendChild(out, children[0], m.fit(merged)), keys[len(children[0].keys):], children[1:]
+			out, keys, children = m.appendChild(out, nearer, children[0], m.fit(merged)), keys[len(children[0].keys):], children[1:]
 		case len(keys) == 0 || !bytes.Equal(keys[0], l.key()):
 			out = append(out, l...)
 		case l.isStub():
@@ -132,37 +138,62 @@ func (m *merger) merge(depth int, old run, keys [][]byte) (run, error) {
 		}
 	}
 	for _, key := range keys {
-		out = m.appendPresent(out, key)
+		out = m.appendPresent(out, above, key)
 	}
 	here.merged = out
 	return out, m.writer.Err()
 }
 
-func (v *level) readChildren(from *base, parent run, keys [][]byte) error {
-	v.children = v.children[:0]
+// childrenOf lists the pages below one that hold any of some keys.
+func childrenOf(parent run, keys [][]byte) (children []child) {
 	for l := range parent.leaves {
-		if l.isSubtree() {
-			start, _ := slices.BinarySearchFunc(keys, l.key(), bytes.Compare)
-			keys = keys[start:]
-			if hidden := sort.Search(len(keys), func(i int) bool { return !l.hides(keys[i]) }); hidden > 0 {
-				v.children = append(v.children, child{stub: l, keys: keys[:hidden]})
-			}
+		if !l.isSubtree() {
+			continue
+		}
+		for len(keys) > 0 && bytes.Compare(keys[0], l.key()) < 0 {
+			keys = keys[1:]
+		}
+		if len(keys) > 0 && l.hides(keys[0]) {
+			hidden := sort.Search(len(keys), func(i int) bool { return !l.hides(keys[i]) })
+			children, keys = append(children, child{stub: l, keys: keys[:hidden]}), keys[hidden:]
 		}
 	}
-	if len(v.children) == 0 {
-		return nil
-	}
-	for len(v.buffers) < len(v.children) {
-		v.buffers = append(v.buffers, pagestore.Buffer{})
-	}
-	return sideBySide(len(v.children), func(i int) (err error) {
-		v.children[i].page, err = from.read(v.children[i].stub, &v.buffers[i])
-		return err
-	})
+	return children
 }
 
-func (m *merger) appendPresent(out run, key []byte) run {
-	if l := m.state.leafWith(m.state.descend(key), key); l != nil && !l.isStub() {
+// read reads the children of one page, and orders all of theirs. Each has too few to keep the disk busy.
+func (v *level) read(from *base, children []child) (err error) {
+	for len(v.buffers) < len(children) {
+		v.buffers = append(v.buffers, pagestore.Buffer{})
+	}
+	for i := range children {
+		c := &children[i]
+		if c.page, err = from.read(c.stub, &v.buffers[i]); err != nil {
+			return err
+		}
+		c.below = childrenOf(c.page, c.keys)
+	}
+	order := from.edition.Order()
+	for _, c := range children {
+		for _, below := range c.below {
+			order.Add(below.stub.page())
+		}
+	}
+	order.Send()
+	return nil
+}
+
+// towards goes down from a node by the bits of a key, as far as a position.
+func (m *merger) towards(node ref, key []byte, end position) ref {
+	for node.isBranch() && m.state.branch(node).at < end {
+		branch := m.state.branch(node)
+		node = branch.child[branch.at.side(key)]
+	}
+	return node
+}
+
+func (m *merger) appendPresent(out run, above ref, key []byte) run {
+	if l := m.state.leafWith(m.towards(above, key, wholeKey), key); l != nil && !l.isStub() {
 		return m.appendEntry(out, key, m.state.value(l))
 	}
 	return out
@@ -181,7 +212,7 @@ func (m *merger) fit(r run) run {
 
 // appendChild stores a page's new leaves and appends its stub. A page that has shrunk to an eighth ends,
 // and its leaves go to its parent.
-func (m *merger) appendChild(out run, c child, page run) run {
+func (m *merger) appendChild(out run, above ref, c child, page run) run {
 	if len(page) < m.pageBytes/8 || page.isSingle() {
 		m.writer.Free(c.stub.page())
 		return append(out, page...)
@@ -189,18 +220,14 @@ func (m *merger) appendChild(out run, c child, page run) run {
 	m.compare(c.page, page)
 	m.writer.Change(c.stub.page(), page, &m.delta)
 	top, _ := page.top()
-	return appendStub(out, leaf(page).key(), top, c.stub.page(), m.hashOf(page, top))
+	return withProofBytes(appendStub(out, leaf(page).key(), top, c.stub.page(), m.hashOf(above, page, top)), page)
 }
 
 // hashOf takes a page's hash from the trie, which has it unless a deletion has left only a stub. Were the page
 // wrong, it would fail that hash when it is next read.
-func (m *merger) hashOf(page run, top position) *chain.Hash {
-	for node := m.state.root; node.isBranch(); {
-		branch := m.state.branch(node)
-		if branch.at == top {
-			return m.state.branchHash(node)
-		}
-		node = branch.child[branch.at.side(leaf(page).key())]
+func (m *merger) hashOf(above ref, page run, top position) *chain.Hash {
+	if node := m.towards(above, leaf(page).key(), top); node.isBranch() && m.state.branch(node).at == top {
+		return m.state.branchHash(node)
 	}
 	return new(m.scratch.hold(page))
 }
@@ -208,7 +235,12 @@ func (m *merger) hashOf(page run, top position) *chain.Hash {
 // compare sets delta. A new balance takes only the bytes that differ, without its key.
 func (m *merger) compare(before, after run) {
 	m.delta.Reset()
-	for len(before) > 0 && len(after) > 0 && !bytes.Equal(before, after) {
+	for len(before) > 0 && len(after) > 0 {
+		if same := sameLeaves(before, after); same > 0 {
+			m.delta.Replace(before[:same], before[:same])
+			before, after = before[same:], after[same:]
+			continue
+		}
 		was, is := before.first(), after.first()
 		switch bytes.Compare(was.key(), is.key()) {
 		case -1:
@@ -224,4 +256,26 @@ func (m *merger) compare(before, after run) {
 		before, after = before[len(was):], after[len(is):]
 	}
 	m.delta.Replace(before, after)
+}
+
+// sameLeaves returns the size of the leaves with which two runs both start.
+func sameLeaves(a, b run) (size int) {
+	const stride = 64
+	same, shorter := 0, min(len(a), len(b))
+	for same+stride <= shorter && string(a[same:same+stride]) == string(b[same:same+stride]) {
+		same += stride
+	}
+	for same < shorter && a[same] == b[same] {
+		same++
+	}
+	if same == len(a) {
+		return same
+	}
+	for l := range a.leaves {
+		if size+len(l) > same {
+			break
+		}
+		size += len(l)
+	}
+	return size
 }

@@ -26,6 +26,8 @@
 //	base.go        what a stub stands for is found, and checked against its hash
 //	packer.go      entries are cut into pages
 //	checkpoint.go  the pages take in the keys that were written
+//	saved.go       one checkpoint stays readable, for peers to fetch
+//	damage.go      pages that cannot be read are made again from a peer's chunks
 //	failure.go     a read that fails stops its draft or version for good
 //
 // docs/storage.md specifies the hashes and the bytes of a proof.

@@ -175,6 +175,13 @@ func (d *Draft) Entries(yield func(key, value []byte) bool) {
 	d.reader().entries(&d.view, yield)
 }
 
+// Skim is Entries for a caller that keeps nothing, and only adds up sizes. It checks pages by their checksums
+// and not by their hashes, and so is several times as fast.
+func (d *Draft) Skim(yield func(key, value []byte) bool) {
+	d.Root()
+	d.reader().skim(&d.view, d.view.root, yield)
+}
+
 // Set stores a copy of an entry, and appends the value that the key had, if any, to old. It panics
 // on a key over app.MaxKeyBytes or a value over app.MaxValueBytes.
 func (d *Draft) Set(key, value, old []byte) (previous []byte, existed bool) {

@@ -15,33 +15,47 @@ type load struct {
 }
 
 // loadsAtOnce bounds the memory of loads that are under way.
-const loadsAtOnce = 256
+const loadsAtOnce = 512
 
-// fetch makes sure that no stub hides any of some keys.
+// fetch makes sure that no stub hides any of some keys. It goes down one level of pages at a time, so that the
+// disk always has many to fetch at once.
 func (d *Draft) fetch(keys [][]byte) {
 	slices.SortFunc(keys, bytes.Compare)
 	for group := range slices.Chunk(keys, loadsAtOnce) {
-		var loads []load
-		for batch := range slices.Chunk(group, batchWidth) {
-			d.view.prefetchPaths(batch, d.view.prefetchLeaves)
-			for _, key := range batch {
-				node := d.view.descend(key)
-				if node == none || !d.view.leaf(node).hides(key) {
-					continue
-				}
-				if len(loads) == 0 || loads[len(loads)-1].stub != node {
-					loads = append(loads, load{stub: node})
-				}
-				last := &loads[len(loads)-1]
-				last.keys = append(last.keys, key)
-			}
+		for loads := d.loadsFor(group); len(loads) > 0; loads = d.loadsFor(group) {
+			d.load(loads...)
 		}
-		d.load(loads...)
 	}
+}
+
+// loadsFor lists the stubs that hide some keys, which are in order.
+func (d *Draft) loadsFor(keys [][]byte) (loads []load) {
+	for batch := range slices.Chunk(keys, batchWidth) {
+		d.view.prefetchPaths(batch, d.view.prefetchLeaves)
+		for _, key := range batch {
+			node := d.view.descend(key)
+			if node == none || !d.view.leaf(node).hides(key) {
+				continue
+			}
+			if len(loads) == 0 || loads[len(loads)-1].stub != node {
+				loads = append(loads, load{stub: node})
+			}
+			last := &loads[len(loads)-1]
+			last.keys = append(last.keys, key)
+		}
+	}
+	return loads
 }
 
 func (d *Draft) load(loads ...load) {
 	base := d.tree.paging.base
+	if len(loads) > 1 {
+		order := base.edition.Order()
+		for _, l := range loads {
+			order.Add(d.view.leaf(l.stub).page())
+		}
+		order.Send()
+	}
 	d.must(sideBySide(len(loads), func(i int) (err error) {
 		const usualBytes = 512
 		loads[i].found, err = base.appendOpened(make(run, 0, usualBytes), d.view.leaf(loads[i].stub), loads[i].keys)
@@ -70,30 +84,28 @@ func (d *Draft) adopt(node ref) {
 	}
 }
 
-// appendOpened appends the leaves that take a stub's place, none of which hides any of the keys.
+// appendOpened appends the leaves that take a stub's place. Only stubs of other pages may still hide any of the keys.
 func (b *base) appendOpened(out run, stub leaf, keys [][]byte) (run, error) {
 	s := newScratch()
 	defer s.release()
 	if err := s.open(b, stub); err != nil {
 		return nil, err
 	}
-	p := pruner{scratch: s, base: b, out: out, keepsAll: len(keys) == 0}
+	p := pruner{scratch: s, out: out, keepsAll: len(keys) == 0}
 	p.prune(s.root, keys)
-	return p.out, p.err
+	return p.out, nil
 }
 
 // A pruner cuts an opened page down to the paths to some keys. One path takes a tenth of the page's memory.
 type pruner struct {
 	*scratch
-	base     *base
 	keepsAll bool
 	out      run
-	err      error
 }
 
 func (p *pruner) prune(node ref, keys [][]byte) {
 	if !node.isBranch() {
-		p.keep(p.leaf(node), keys)
+		p.keep(p.leaf(node))
 		return
 	}
 	branch := p.branch(node)
@@ -111,21 +123,17 @@ func (p *pruner) prune(node ref, keys [][]byte) {
 	p.prune(branch.child[1], right)
 }
 
-func (p *pruner) keep(l leaf, keys [][]byte) {
-	switch {
-	case p.err != nil:
-	case l.isSubtree() && slices.ContainsFunc(keys, l.hides):
-		p.out, p.err = p.base.appendOpened(p.out, l, keys)
-	case l.isLarge():
+func (p *pruner) keep(l leaf) {
+	if l.isLarge() {
 		p.out = append(appendLeafStart(p.out, l.key(), largeMark), p.value(l)...)
-	default:
+	} else {
 		p.out = append(p.out, l[:l.size()]...)
 	}
 }
 
 // locateOnDisk is for a key that is in no table.
 func (d *Draft) locateOnDisk(key []byte) place {
-	// A large value takes a second turn, since the first finds only its stub.
+	// Each page on the way takes one turn.
 	for node := d.view.descend(key); node != none && d.view.leaf(node).hides(key); node = d.view.descend(key) {
 		d.load(load{stub: node, keys: [][]byte{bytes.Clone(key)}})
 	}

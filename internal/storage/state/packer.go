@@ -97,7 +97,7 @@ func (p *packer) appendPage(out []byte, page run) []byte {
 		class = classStubs
 	}
 	top, _ := page.top()
-	return appendStub(out, leaf(page).key(), top, p.writer.Add(class, page), new(p.scratch.hold(page)))
+	return withProofBytes(appendStub(out, leaf(page).key(), top, p.writer.Add(class, page), new(p.scratch.hold(page))), page)
 }
 
 // appendEntry appends an entry's leaf. A large value gets a page of its own, so that its neighbours are
@@ -106,8 +106,8 @@ func (p *packer) appendEntry(out, key, value []byte) []byte {
 	if len(value) <= maxSmallValue {
 		return append(appendLeafStart(out, key, uint16(len(value))), value...)
 	}
-	page := p.writer.Add(classValue, append(appendLeafStart(nil, key, largeMark), value...))
-	return appendStub(out, key, wholeKey, page, new(chain.Hash(sha256.Sum256(value))))
+	page := append(appendLeafStart(nil, key, largeMark), value...)
+	return withProofBytes(appendStub(out, key, wholeKey, p.writer.Add(classValue, page), new(chain.Hash(sha256.Sum256(value)))), page)
 }
 
 // commit makes the pages durable, if they and the leaves that are in none have the wanted root.

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -64,7 +65,7 @@ func BenchmarkOnDisk(b *testing.B) {
 }
 
 func benchOnDisk(b *testing.B, accounts uint64, pick func() uint64) {
-	const checkpointBlocks, newAccounts, hinted = 120, 400, 64
+	const checkpointBlocks, newAccounts, hinted = 120, 400, 512
 	folder, began := b.TempDir(), time.Now()
 	dir, err := disk.OpenDir(folder)
 	require.NoError(b, err)
@@ -81,14 +82,16 @@ func benchOnDisk(b *testing.B, accounts uint64, pick func() uint64) {
 	_, importMiB := usage()
 	forgetFiles(folder)
 
-	fs, limits := &countingFS{FS: dir}, state.Limits{CacheBytes: *cacheMiB << 20, DeltaBytes: *deltaMiB << 20}
-	tree, keys, saving := open(b, fs, limits, usualPageBytes), make([][]byte, benchUpdates+newAccounts), make(chan error, 1)
+	limits := state.Limits{CacheBytes: *cacheMiB << 20, DeltaBytes: *deltaMiB << 20}
+	tree, keys, saving := open(b, dir, limits, usualPageBytes), make([][]byte, benchUpdates+newAccounts), make(chan error, 1)
 	saving <- nil
 	type sample struct {
 		took, processor time.Duration
-		reads, written  int64
+		reads, written  uint64
 	}
 	var samples []sample
+	self, err := procfs.Self()
+	require.NoError(b, err)
 	for unsaved := 1; b.Loop(); unsaved++ {
 		for i := range keys {
 			if keys[i] = spreadKey(keys[i], pick(), accounts); i%(len(keys)/newAccounts) == 0 {
@@ -120,7 +123,9 @@ func benchOnDisk(b *testing.B, accounts uint64, pick func() uint64) {
 			}()
 		}
 		processor, _ := usage()
-		samples = append(samples, sample{took, processor, fs.reads.Load(), fs.written.Load()})
+		calls, err := self.IO()
+		require.NoError(b, err)
+		samples = append(samples, sample{took, processor, calls.SyscR, calls.WChar})
 	}
 	require.NoError(b, <-saving)
 	_, peakMiB := usage()

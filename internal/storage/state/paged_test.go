@@ -3,6 +3,7 @@ package state_test
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -76,6 +77,21 @@ func chunksOf(version *state.Version, size int) (chunks []string) {
 	return chunks
 }
 
+func modelOf(entries iter.Seq2[[]byte, []byte]) model {
+	m := model{}
+	for key, value := range entries {
+		m[string(key)] = string(value)
+	}
+	return m
+}
+
+func spansOf(version *state.Version, size int) (spans []state.Span) {
+	for span := range version.Spans(size) {
+		spans = append(spans, span)
+	}
+	return spans
+}
+
 func TestATreeOnDiskGivesTheAnswersProofsAndChunksOfOneInMemory(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		want, pageBytes := anyModels.Draw(t, "first"), anyPageBytes.Draw(t, "page")
@@ -123,7 +139,11 @@ func TestATreeOnDiskGivesTheAnswersProofsAndChunksOfOneInMemory(t *testing.T) {
 				}
 				size := rapid.IntRange(1, 3000).Draw(t, "chunk")
 				require.Equal(t, chunksOf(whole, size), chunksOf(paged, size))
+				require.Equal(t, spansOf(whole, size), slices.Collect(paged.Cuts(size)))
 				paged.Release()
+				draft := tree.Draft()
+				require.Equal(t, want, modelOf(draft.Skim))
+				draft.Discard()
 				requireNoLeak(t, tree)
 			},
 		})

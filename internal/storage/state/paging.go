@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"harbor/codec"
@@ -21,7 +22,7 @@ type Limits struct {
 // bytesInCache is about how much of the cache a byte of a page of balances takes.
 const bytesInCache = 3
 
-// paging is what a tree on disk has beyond one in memory. It is the writer's, but for isSaving and saved.
+// paging is what a tree on disk has beyond one in memory. It is the writer's, but for its last three fields.
 type paging struct {
 	limits    Limits
 	pageBytes int
@@ -33,8 +34,13 @@ type paging struct {
 	// grownBytes is about how much the commits since the last checkpoint began have added to the cache and to unsaved.
 	grownBytes int
 	hand       hand
+	// note is what Open found beside the pages, and damage what Verify then found in them.
+	note   []byte
+	damage *Damage
 
-	isSaving atomic.Bool
+	// saving is held while a checkpoint is written, and guards newest, which is the last that was.
+	saving sync.Mutex
+	newest *base
 	// saved is a finished checkpoint that the writer is yet to take up.
 	saved atomic.Pointer[base]
 }
@@ -57,8 +63,8 @@ func Open(fs disk.FS, limits Limits) (tree *Tree, note []byte, err error) {
 		edition.Close()
 		return nil, nil, fmt.Errorf("%w: %w", pagestore.ErrDamaged, err)
 	}
-	p := &paging{limits: limits, pageBytes: usualPageBytes, base: &base{edition: edition, root: run(stored.Root)}}
-	tree = &Tree{paging: p}
+	p := &paging{limits: limits, pageBytes: usualPageBytes, note: encoded, base: &base{edition: edition, root: run(stored.Root)}}
+	tree, p.newest = &Tree{paging: p}, p.base
 	if pages, deltas := edition.Size(); bytesInCache*(pages+deltas) > limits.CacheBytes {
 		tree.publish(tree.arena.plant(p.base.root), 0)
 		return tree, stored.Note, nil
@@ -84,16 +90,6 @@ func (t *Tree) IsOnDisk() bool { return t.paging != nil }
 // Watch has onFailure called, on the goroutine that meets it, for each page that cannot be read or is damaged.
 // It comes before any other use of a tree that Open returned.
 func (t *Tree) Watch(onFailure func(error)) { t.paging.base.onFailure = onFailure }
-
-// Verify reads all of the committed state that is not in memory, and checks it against the root.
-func (t *Tree) Verify() error {
-	v := t.Pin()
-	defer v.Release()
-	return v.Catch(func() error {
-		v.reader(nil).walk(&v.generation.view, v.generation.root, func(_, _ []byte) bool { return true })
-		return nil
-	})
-}
 
 // Close gives up the files of a tree that Open returned. Nothing may be reading or saving it.
 func (t *Tree) Close() {

@@ -48,11 +48,21 @@ func (d *Draft) Prefetch(keys [][]byte) {
 	}
 }
 
-// Prefetch brings the ways to some keys into the processor's cache. A reader has no index, and walks.
+// Prefetch brings the ways to some keys into the processor's cache, and has the disk fetch their pages. A reader
+// has no index, and walks.
 func (v *Version) Prefetch(keys [][]byte) {
 	for batch := range slices.Chunk(keys, batchWidth) {
 		view := &v.held().view
 		view.prefetchPaths(batch, view.prefetchLeafStarts)
+		if base := v.generation.base; base != nil {
+			order := base.edition.Order()
+			for _, key := range batch {
+				if stub := view.stubAt(view.descend(key)); stub != nil {
+					order.Add(stub.page())
+				}
+			}
+			order.Send()
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 
 	"harbor/app"
 	"harbor/chain"
@@ -37,6 +38,12 @@ func (p *pages) appendPruned(out []byte, node ref) []byte {
 
 func appendBranch(out []byte, at position) []byte {
 	return binary.BigEndian.AppendUint16(append(out, tagBranch), uint16(at))
+}
+
+const branchProofBytes = 3
+
+func entryProofBytes(keyBytes, valueBytes int) int {
+	return 2 + keyBytes + (bits.Len(uint(valueBytes|1))+6)/7 + valueBytes
 }
 
 // appendLeaf withholds a large value unless it is needed. The leaf may be the stub of one that is not.

@@ -86,8 +86,11 @@ func (r reader) walk(v *view, node ref, yield func(key, value []byte) bool) (mor
 		return r.walk(v, v.branch(node).child[0], yield) && r.walk(v, v.branch(node).child[1], yield)
 	}
 	if stub := v.stubAt(node); stub != nil {
-		r.below(stub, func(inner *view) { more = r.walk(inner, inner.root, yield) })
-		return more
+		s := newScratch()
+		defer s.release()
+		r.fuse.must(s.open(r.base, stub))
+		r.base.order(s.opened, 0)
+		return r.walk(&s.view, s.root, yield)
 	}
 	return node == none || yield(v.leaf(node).key(), v.value(v.leaf(node)))
 }
@@ -99,4 +102,29 @@ func (r reader) entries(v *view, yield func(key, value []byte) bool) {
 		return
 	}
 	r.walk(v, v.root, func(key, value []byte) bool { return yield(bytes.Clone(key), bytes.Clone(value)) })
+}
+
+// skim is walk without hashes.
+func (r reader) skim(v *view, node ref, yield func(key, value []byte) bool) (more bool) {
+	if node.isBranch() {
+		return r.skim(v, v.branch(node).child[0], yield) && r.skim(v, v.branch(node).child[1], yield)
+	}
+	if stub := v.stubAt(node); stub != nil {
+		return r.skimBelow(stub, yield)
+	}
+	return r.walk(v, node, yield)
+}
+
+func (r reader) skimBelow(stub leaf, yield func(key, value []byte) bool) (more bool) {
+	s := newScratch()
+	defer s.release()
+	found, _, err := r.base.find(stub, &s.buffer)
+	r.fuse.must(r.base.report(err))
+	r.base.order(found, 0)
+	for l := range found.leaves {
+		if l.isStub() && !r.skimBelow(l, yield) || !l.isStub() && !yield(l.key(), l.stored()) {
+			return false
+		}
+	}
+	return true
 }

@@ -15,18 +15,19 @@ type Span struct{ First, Next []byte }
 // Spans cuts the state into consecutive spans and yields each with its proof, which is valid until
 // the next is yielded. A span ends with the entry that takes its proof to size bytes, so the cuts
 // depend on the content alone. There is always at least one span.
-func (v *Version) Spans(size int) iter.Seq2[Span, []byte] {
-	return func(yield func(Span, []byte) bool) {
-		c := cutter{view: &v.held().view, reader: v.reader(nil), size: size}
-		for {
-			c.span, c.proof, c.full = Span{First: c.span.Next}, c.proof[:0], false
-			if c.view.root != none {
-				c.cut(c.view.root, 0, true)
-			}
-			if !yield(c.span, c.proof) || len(c.span.Next) == 0 {
-				return
-			}
-		}
+func (v *Version) Spans(size int) iter.Seq2[Span, []byte] { return v.SpansFrom(nil, size) }
+
+// SpansFrom is Spans from the one that starts at first.
+func (v *Version) SpansFrom(first []byte, size int) iter.Seq2[Span, []byte] {
+	return func(yield func(Span, []byte) bool) { v.cutter(size).run(first, yield) }
+}
+
+// Cuts yields the spans that Spans would, without their proofs. It reads only the pages in which they meet.
+func (v *Version) Cuts(size int) iter.Seq[Span] {
+	return func(yield func(Span) bool) {
+		c := v.cutter(size)
+		c.onlyMeasures = true
+		c.run(nil, func(span Span, _ []byte) bool { return yield(span) })
 	}
 }
 
@@ -38,8 +39,31 @@ type cutter struct {
 	span   Span
 	proof  []byte
 	full   bool
+	// A cutter that onlyMeasures leaves whole pages out of the proof, and adds up their bytes in skipped.
+	onlyMeasures bool
+	skipped      int
+	// pages holds the last that was opened at each depth, since the next span starts where this one ends.
+	pages []*scratch
+	depth int
 	// The lists in which prefetch gathers nodes.
 	branches, leaves []ref
+}
+
+func (v *Version) cutter(size int) *cutter {
+	return &cutter{view: &v.held().view, reader: v.reader(nil), size: size}
+}
+
+func (c *cutter) run(first []byte, yield func(Span, []byte) bool) {
+	for more := true; more; first = c.span.Next {
+		c.span, c.proof, c.skipped, c.full = Span{First: first}, c.proof[:0], 0, false
+		if c.view.root != none {
+			c.cut(c.view.root, 0, true)
+		}
+		more = yield(c.span, c.proof) && len(c.span.Next) > 0
+	}
+	for _, page := range c.pages {
+		page.release()
+	}
 }
 
 // cut writes one subtree, of which so many levels have been fetched. atEdge says that the span's first
@@ -67,17 +91,34 @@ func (c *cutter) cut(node ref, fetched int, atEdge bool) {
 		c.proof, c.span.Next = c.view.appendLeaf(c.proof, node, false), bytes.Clone(c.view.leaf(node).key())
 	default:
 		c.proof = c.view.appendLeaf(c.proof, node, true)
-		c.full = len(c.proof) >= c.size
+		c.full = len(c.proof)+c.skipped >= c.size
 	}
 }
 
 func (c *cutter) cutBelow(stub leaf, atEdge bool) {
+	if c.onlyMeasures && !atEdge && len(c.proof)+c.skipped+stub.proofBytes() < c.size {
+		c.skipped += stub.proofBytes()
+		return
+	}
 	outer := c.view
-	c.reader.below(stub, func(inner *view) {
-		c.view = inner
-		c.cut(inner.root, int(endPosition), atEdge)
-	})
+	c.view = &c.open(stub).view
+	c.depth++
+	c.cut(c.view.root, int(endPosition), atEdge)
+	c.depth--
 	c.view = outer
+}
+
+func (c *cutter) open(stub leaf) *scratch {
+	if c.depth == len(c.pages) {
+		c.pages = append(c.pages, newScratch())
+	} else if last := c.pages[c.depth]; last.hashOf(last.root) == stub.stubHash() {
+		return last
+	}
+	page := c.pages[c.depth]
+	c.reader.fuse.must(page.open(c.reader.base, stub))
+	// A cut will most likely fall in whatever stands for over half a span.
+	c.reader.base.order(page.opened, count(c.onlyMeasures)*c.size/2)
+	return page
 }
 
 // A subtree of about 2^smallLevels leaves is fetched whole, but never more than mostFetched branches.

@@ -15,10 +15,13 @@ import (
 // A value's stub has the position wholeKey, the entry's key, and the value's digest.
 //
 // Both name a page. In a page that is exact. In memory it is a guess, since checkpoints move entries.
+// A stub in a page also says how many bytes of a proof it stands for, so spans can be measured without reading them.
 const (
 	stubMark           = 0xfffe
-	stubBytes          = 2 + 4 + len(chain.Hash{})
+	stubBytes          = 2 + 4 + len(chain.Hash{}) + 4
 	wholeKey  position = 0xffff
+	// manyBytes is the size of a stub that stands for more than any span holds, or of one that was made in memory.
+	manyBytes = 1 << 30
 )
 
 func (l leaf) isStub() bool    { return l.mark() == stubMark }
@@ -55,7 +58,7 @@ func appendLeafStart(out, key []byte, mark uint16) []byte {
 	return append(binary.LittleEndian.AppendUint16(append(out, byte(len(key))), mark), key...)
 }
 
-// appendStub takes any key below the stub.
+// appendStub takes any key below the stub. One that is for a page then needs withProofBytes.
 func appendStub(out, key []byte, top position, page pagestore.Number, digest *chain.Hash) []byte {
 	switch whole, bit := int(top>>4), top&15; {
 	case top == wholeKey:
@@ -67,7 +70,25 @@ func appendStub(out, key []byte, top position, page pagestore.Number, digest *ch
 		out[len(out)-1] &^= 0xff >> (bit - 1)
 	}
 	out = binary.LittleEndian.AppendUint16(out, uint16(top))
-	return append(binary.LittleEndian.AppendUint32(out, uint32(page)), digest[:]...)
+	out = append(binary.LittleEndian.AppendUint32(out, uint32(page)), digest[:]...)
+	return binary.LittleEndian.AppendUint32(out, manyBytes)
+}
+
+// withProofBytes completes the stub of a page, which is at the end of out.
+func withProofBytes(out []byte, page run) []byte {
+	size := -branchProofBytes
+	for l := range page.leaves {
+		size = min(size+branchProofBytes+l.proofBytes(), manyBytes)
+	}
+	return binary.LittleEndian.AppendUint32(out[:len(out)-4], uint32(size))
+}
+
+// proofBytes returns how much of a proof a stub, or an entry in a run, takes if nothing is left out.
+func (l leaf) proofBytes() int {
+	if l.isStub() {
+		return int(binary.LittleEndian.Uint32(l[l.size()-4:]))
+	}
+	return entryProofBytes(len(l.key()), len(l.stored()))
 }
 
 // A run is leaves side by side in order of key, which together make one subtree. A page is a run. An entry
