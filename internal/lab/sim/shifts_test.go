@@ -40,11 +40,21 @@ var hostFailures = map[string]func(script, *node) (mend func()){
 		fromPeers, fromSigner := s.isolate(n), n.cutFromSigner()
 		return func() { fromPeers(); fromSigner() }
 	},
-	"cut from the signer": func(_ script, n *node) func() { return n.cutFromSigner() },
-	"cut from the peers":  func(s script, n *node) func() { return s.isolate(n) },
-	"cut from all but its standby": func(s script, n *node) func() {
-		return s.mesh.cuts.add(func(from, to *node) bool { return (from == n || to == n) && from.validator != to.validator })
+	"cut from the signer":          func(_ script, n *node) func() { return n.cutFromSigner() },
+	"cut from the peers":           func(s script, n *node) func() { return s.isolate(n) },
+	"cut from all but its standby": script.leaveWithStandby,
+	"hung up on by all but its standby": func(s script, n *node) func() {
+		for _, e := range n.process.ends {
+			if e.far.owner.validator != n.validator {
+				e.close()
+			}
+		}
+		return s.leaveWithStandby(n)
 	},
+}
+
+func (s script) leaveWithStandby(n *node) (mend func()) {
+	return s.mesh.cuts.add(func(from, to *node) bool { return (from == n || to == n) && from.validator != to.validator })
 }
 
 func TestAStandbyVotesWithinFiveSecondsAndThePrimaryGetsItsShiftBack(t *testing.T) {
@@ -165,4 +175,17 @@ func TestRandomRunsWithStandbysKeepEveryPromise(t *testing.T) {
 	counts, violation := RunManyWith(t.Context(), RunStandbys, 1, runs, runtime.GOMAXPROCS(0), func(Counts) {})
 	require.Nil(t, violation)
 	require.Greater(t, counts.Reached["change of shift"], 10*runs)
+}
+
+func TestPlantedBadShiftsAreCaught(t *testing.T) {
+	bugs := []bug{
+		{"a replaced host is still served", "internal/signer/shift/roster.go", "\t\tr.holder.Shift = 0\n", ""},
+		{"no H3", "internal/signer/shift/shift.go", "_, err := s.Do(nil)", "var err error"},
+		{"blocks from the standby count as health", "internal/engine/shift.go", "Lonely: e.isLonely()", "Lonely: false"},
+		{"transactions end with a shift", "internal/engine/intake/legacy.go", "len(waiting) == 0", "true"},
+	}
+	for _, b := range bugs {
+		b.overlay(t)
+	}
+	plantFor(t, "^TestAStandby|^TestAHostThatHasBeenReplaced|AChangeOfShift$", bugs)
 }
