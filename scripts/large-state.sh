@@ -2,7 +2,7 @@
 # Measures four validators of one large ledger: their waits, cost and memory under load, and how soon one
 # signs again after a kill, a damaged page or a wipe. It needs Linux, root, iproute2, curl and jq.
 #
-#   scripts/large-state.sh bin 100000000 load:10000:300 load:2000:900 uniform:2000:120 kill damage wipe:1gbit
+#   scripts/large-state.sh bin 100000000 load:10000:300 load:2000:900 uniform:2000:120 export kill damage wipe:1gbit
 #
 # Each step prints one line. Loads are load:RATE:SECONDS, and uniform draws all accounts equally often. The faults
 # strike v3 under 2,000 tx/s, and a wipe first slows its link to the given rate. A tenth of all payments open an account.
@@ -80,6 +80,14 @@ strike() {
   wait "$loading" || true
 }
 
+export_under_load() {
+  local began=$EPOCHREALTIME
+  measure 2000 90 &
+  ip netns exec $near harbor consumer export quill --out "$work/export" >/dev/null
+  echo "  exported $(du -m "$work/export" | cut -f 1) MiB in $(since "$began") s"
+  wait $! && rm "$work/export"
+}
+
 # The mark is what a node leaves once it has met the damage.
 damage() {
   local file
@@ -98,6 +106,7 @@ for step in "$@"; do
   case $kind in
   load) measure "$rate" "$seconds" ;;
   uniform) measure "$rate" "$seconds" --uniform ;;
+  export) export_under_load ;;
   kill) strike true ;;
   damage) strike damage ;;
   wipe) tc -n $near qdisc replace dev wire root tbf rate "$rate" burst 512k latency 20ms && strike fault wipe ;;

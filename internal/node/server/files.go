@@ -35,6 +35,10 @@ const exportRoom = 3
 // replayWait is how long an export waits for a restarted node to replay its blocks.
 const replayWait = 30 * time.Second
 
+// checkpointWait is how long the export of a large state waits for a checkpoint to read from. Without blocks none comes,
+// and then a pin on the state in use costs nothing.
+const checkpointWait = 10 * time.Second
+
 // firstStatePath returns where the first state of a root belongs.
 func (s *service) firstStatePath(text string) (root chain.Hash, path string, err error) {
 	if s.options.FirstStates == "" || s.node.Genesis().Ledger != chain.ProviderID {
@@ -206,6 +210,18 @@ func (s *service) writeLastState(ctx context.Context, file *os.File, minHeight u
 		}
 		if need := exportRoom * head.Room.Size; uint64(disk.FreeBytes(filepath.Dir(file.Name()))) < need {
 			return refuse(connect.CodeResourceExhausted, "an export needs %d MiB of free disk on this node; ask another, or free some", need>>20+1)
+		}
+		brief, cancel := context.WithTimeout(ctx, checkpointWait)
+		defer cancel()
+		if saved := version.AwaitSaved(brief); saved != nil {
+			version.Release()
+			tree := saved.Tree()
+			saved.Close()
+			defer tree.Close()
+			header, version = new(chain.CertifiedHeader), tree.Pin()
+			if err := codec.DecodeInto(saved.Note, header); err != nil {
+				return err
+			}
 		}
 		return readState(version, func() error { return s.diskError(snapshot.Write(file, version, codec.Encode(header))) })
 	})

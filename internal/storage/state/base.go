@@ -24,6 +24,8 @@ type base struct {
 	generation uint64
 	// onFailure may be nil.
 	onFailure func(error)
+	// wanted is shared by all of a tree's bases. It holds the last caller of AwaitSaved until a checkpoint begins.
+	wanted *atomic.Pointer[chan *Saved]
 }
 
 func (b *base) report(err error) error {

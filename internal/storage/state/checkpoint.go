@@ -17,7 +17,9 @@ type Checkpoint struct {
 	from    *base
 	version *Version
 	written []writtenKeys
+	wanted  *chan *Saved
 	saved   *base
+	note    []byte
 }
 
 // Checkpoint starts to save the committed state of a tree that Open returned. It belongs to the writer, and takes no
@@ -29,7 +31,7 @@ func (t *Tree) Checkpoint() (*Checkpoint, error) {
 	}
 	p.takeUpCheckpoint()
 	p.grownBytes = 0
-	return &Checkpoint{paging: p, version: t.Pin(), written: slices.Clone(p.unsaved)}, nil
+	return &Checkpoint{paging: p, version: t.Pin(), written: slices.Clone(p.unsaved), wanted: p.base.wanted.Swap(nil)}, nil
 }
 
 // Write saves what has changed since the last checkpoint, with the caller's note. It may run on any goroutine
@@ -61,7 +63,9 @@ func (c *Checkpoint) write(note []byte) error {
 	}
 	saved, err := m.commit(m.fit(root), g.hash, note, c.paging.limits.DeltaBytes)
 	if err == nil {
-		c.saved, saved.generation, saved.onFailure = saved, g.number, c.from.onFailure
+		saved.generation, saved.onFailure, saved.wanted = g.number, c.from.onFailure, c.from.wanted
+		c.saved, c.note = saved, note
+		c.answer()
 		c.paging.newest = saved
 		if skipped := c.paging.saved.Swap(saved); skipped != nil {
 			skipped.edition.Close()

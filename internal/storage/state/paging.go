@@ -63,7 +63,7 @@ func Open(fs disk.FS, limits Limits) (tree *Tree, note []byte, err error) {
 		edition.Close()
 		return nil, nil, fmt.Errorf("%w: %w", pagestore.ErrDamaged, err)
 	}
-	p := &paging{limits: limits, pageBytes: usualPageBytes, note: encoded, base: &base{edition: edition, root: run(stored.Root)}}
+	p := &paging{limits: limits, pageBytes: usualPageBytes, note: encoded, base: &base{edition: edition, root: run(stored.Root), wanted: new(atomic.Pointer[chan *Saved])}}
 	tree, p.newest = &Tree{paging: p}, p.base
 	if pages, deltas := edition.Size(); bytesInCache*(pages+deltas) > limits.CacheBytes {
 		tree.publish(tree.arena.plant(p.base.root), 0)
@@ -132,9 +132,10 @@ func (p *paging) noteCommit(d *Draft) {
 }
 
 // NeedsCheckpoint reports whether so much has been loaded or written since the last checkpoint began that the
-// next should, if the cache is to stay within its limit. It belongs to the writer.
+// next should, if the cache is to stay within its limit. So it does if AwaitSaved is waiting. It belongs to the writer.
 func (t *Tree) NeedsCheckpoint() bool {
-	return t.paging != nil && t.paging.grownBytes > t.paging.limits.CacheBytes/8
+	p := t.paging
+	return p != nil && (p.grownBytes > p.limits.CacheBytes/8 || p.base.wanted.Load() != nil)
 }
 
 // IsOverdue is NeedsCheckpoint for twice as much. Further blocks should wait until that checkpoint has begun.

@@ -1,11 +1,14 @@
 package state_test
 
 import (
+	"context"
 	"encoding/binary"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -79,4 +82,26 @@ func TestCheckpointsThatBeginTogetherEachSaveTheirOwnState(t *testing.T) {
 	}
 	tree.Close()
 	require.Zero(t, fs.open.Load())
+}
+
+func TestALongReadGetsACheckpointOfItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		want := accounts(3000)
+		tree := open(t, want.saved(t, usualPageBytes), state.Limits{CacheBytes: 1 << 20}, usualPageBytes)
+		brief, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.Nil(t, tree.Pin().AwaitSaved(brief), "no block has come")
+		require.False(t, tree.NeedsCheckpoint())
+
+		var saved *state.Saved
+		go func() { saved = tree.Pin().AwaitSaved(t.Context()) }()
+		synctest.Wait()
+		changeSome(tree, want, rand.New(rand.NewPCG(1, 2)), 3000)
+		require.True(t, tree.NeedsCheckpoint())
+		require.NoError(t, save(tree, "its header"))
+		synctest.Wait()
+		tree.Close()
+		require.Equal(t, "its header", string(saved.Note))
+		require.Equal(t, want, modelOf(saved.Tree().Pin().Entries))
+	})
 }
