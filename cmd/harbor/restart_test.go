@@ -193,6 +193,7 @@ func TestAnEncryptedOperatorApprovesByItselfAndNoNodeSeesThePassphrase(t *testin
 	script := fmt.Sprintf("#!/bin/sh\n[ -z \"$%s\" ] && exec %s/harbor \"$@\"\n", home.PassphraseVariable, bin)
 	require.NoError(t, os.WriteFile(wrapper, []byte(script), 0o700))
 	config.AutoApprove, config.Programs = true, map[string]string{"payments": wrapper}
+	config.ConfinedReads = []string{bin}
 	require.NoError(t, config.Save(s.home))
 	s.env = []string{home.PassphraseVariable + "=correct horse"}
 	s.run("harbor keys encrypt north")

@@ -47,6 +47,7 @@ func TestValidatorsOnTheVectorPathAndOnTheLibrarysAgree(t *testing.T) {
 		config, err := supervisor.LoadConfig(h)
 		require.NoError(t, err)
 		config.Programs = map[string]string{"payments": filepath.Join(bin, forced)}
+		config.ConfinedReads = []string{bin}
 		require.NoError(t, config.Save(h))
 		s.run("harbor validator restart " + name)
 	}

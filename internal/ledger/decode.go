@@ -51,6 +51,9 @@ func (d *decoder) decode(application *app.Application, head *Head, tx *chain.Tx,
 			return decodedTx{Tx: tx, err: err}
 		}
 		d.steps = append(d.steps, step)
+		if err := app.CheckDecoding(d.steps[first:]); err != nil {
+			return decodedTx{Tx: tx, err: fmt.Errorf("%w: %w", ErrOperation, err)}
+		}
 	}
 	return decodedTx{Tx: tx, steps: d.steps[first:]}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,9 @@ import (
 	"harbor/chain"
 	"harbor/internal/sleep"
 )
+
+// ErrNotConfined stops the node if Config.LoadModule returns it.
+var ErrNotConfined = errors.New("the ledger is moving to a module, so its node starts again in confinement")
 
 // A moduleLoader gets the node each module that its ledger comes to.
 type moduleLoader struct {
@@ -41,6 +45,10 @@ func (l *moduleLoader) load(n *Node, hash chain.Hash) (*app.Application, error) 
 			l.newest, l.hash = loaded, hash
 			n.config.Log.Info("loaded the ledger's module", "version", loaded.Version, "module", hash)
 			break
+		}
+		if errors.Is(err, ErrNotConfined) {
+			n.stop(err)
+			return nil, err
 		}
 		err = fmt.Errorf("the ledger's module %v cannot be had: %w", hash, err)
 		if isStarting := n.newest.Load() == nil; isStarting {

@@ -108,9 +108,10 @@ func TestATransactionPaysForEveryCheckAndHintThoughItsFirstOperationFails(t *tes
 	require.EqualValues(t, app.TxWork, work)
 
 	n, l := found(t, compiled(t).Application)
-	sent := l.Send("alice", slices.Repeat([]chain.Operation{slip("loop-in-hint")}, chain.MaxOperations)...)
+	few, many := l.Send("alice", slices.Repeat([]chain.Operation{slip("loop-in-hint")}, 4)...), l.Send("alice", slices.Repeat([]chain.Operation{slip("loop-in-hint")}, 5)...)
 	n.Step()
-	require.Equal(t, overruns, sent.Failure)
+	require.NotZero(t, few.Height)
+	require.Zero(t, many.Height, "checks that take over half of a transaction's work keep it out")
 
 	step, err := compiled(t).Application.Operation("slip").Decode(slip("loop-in-spending").Body)
 	require.NoError(t, err)

@@ -7,14 +7,9 @@ package modules
 import (
 	"context"
 	"fmt"
-	"log/slog"
-	"runtime/debug"
 
-	"harbor/app"
 	"harbor/chain"
-	"harbor/client"
 	"harbor/internal/host/home"
-	"harbor/internal/sandbox"
 	"harbor/internal/sandbox/shelf"
 	"harbor/internal/sandbox/wasm"
 )
@@ -66,33 +61,4 @@ func (s Source) Try(ctx context.Context, application string, module chain.Module
 		return wasm.Refusal(fmt.Sprintf("it is version %d of %s, and was announced as version %d of %s", label.Version, label.Application, module.Version, application))
 	}
 	return err
-}
-
-// Loader returns a node's way to its ledger's modules. It fetches from the provider's nodes in the home's profile, so it
-// depends neither on a supervisor nor on this host's own node of the provider.
-func Loader(h home.Home, log *slog.Logger) func(context.Context, chain.Hash) (*app.Application, error) {
-	source := Source{ShelfOf(h), func(ctx context.Context, hash chain.Hash) ([]byte, error) {
-		profile, err := h.Profile()
-		if err != nil {
-			return nil, err
-		}
-		c, err := client.New(*profile, client.Options{})
-		if err != nil {
-			return nil, err
-		}
-		defer c.Close()
-		return c.Provider().GetModule(ctx, hash)
-	}}
-	return func(ctx context.Context, hash chain.Hash) (*app.Application, error) {
-		if _, err := source.Keep(ctx, hash); err != nil {
-			return nil, err
-		}
-		module, err := source.Shelf.Load(ctx, hash, sandbox.Options{Log: log})
-		if err != nil {
-			return nil, err
-		}
-		// Loading leaves more garbage than a small ledger makes in hours.
-		debug.FreeOSMemory()
-		return module.Application, nil
-	}
 }

@@ -29,6 +29,7 @@ type Config struct {
 	KeepBlocks     uint64     `toml:"keep_blocks" comment:"How many of each ledger's newest blocks to keep, or 0 for all."`
 
 	Placement
+	Confinement
 
 	Programs map[string]string `toml:"programs" comment:"The installed program that runs a builder's application, as in: guestbook = '/usr/local/bin/guestbook'"`
 }

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/confine"
 	"harbor/internal/host/home"
 	"harbor/internal/node"
 )
@@ -66,7 +68,7 @@ func pinPrograms(ctx context.Context, h home.Home, config *Config) map[string]pr
 	named := map[string]program{}
 	for application, path := range config.Programs {
 		path = followLinks(path)
-		if build, err := askBuild(ctx, h, path); err == nil {
+		if build, err := askBuild(ctx, h, config, path); err == nil {
 			named[application] = program{path, build}
 		}
 	}
@@ -98,6 +100,14 @@ func (s *supervisor) programFor(installed *installation, config *Config, genesis
 		application, ConfigPath(s.Home))
 }
 
+// ifNames returns the configuration if it names the program that runs a ledger, and otherwise nil.
+func (c *Config) ifNames(genesis *chain.Genesis) *Config {
+	if _, listed := c.Programs[genesis.Terms.Application]; listed && genesis.Ledger != chain.ProviderID && genesis.Module == (chain.Hash{}) {
+		return c
+	}
+	return nil
+}
+
 // checkRules keeps a program from a ledger that has moved past it. Release 0.2.0 would delete that ledger's snapshots.
 func (p program) checkRules(ledger string, reached uint32) error {
 	if reached > max(p.Rules, chain.FirstRules) {
@@ -118,7 +128,7 @@ func (s *supervisor) checkProgram(ctx context.Context, installed *installation, 
 		return next.checkRules(l.genesis.Name, node.RulesReached(config.Node(s.Home, l.genesis).Dir))
 	}
 	if err == nil && next.Applications == nil {
-		next.Build, err = askBuild(ctx, s.Home, next.path)
+		next.Build, err = askBuild(ctx, s.Home, config.ifNames(l.genesis), next.path)
 	}
 	if err == nil && s.runsModule(l.genesis) {
 		err = next.checkRules(l.genesis.Name, report.Rules)
@@ -143,14 +153,24 @@ func followLinks(path string) string {
 	return path
 }
 
-func askBuild(ctx context.Context, h home.Home, path string) (build Build, _ error) {
+// askBuild runs a program's `version`. A builder's program comes with the configuration that names it, and is confined even for that.
+func askBuild(ctx context.Context, h home.Home, namedBy *Config, path string) (build Build, err error) {
+	program, args := path, []string{"version", "--json", "--home", string(h)}
+	if namedBy != nil {
+		if program, args, err = namedBy.confined(h, confine.Policy{}, path, args...); err != nil {
+			return build, err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, programTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, path, "version", "--json", "--home", string(h))
+	command := exec.CommandContext(ctx, program, args...)
 	command.Env = withoutSecrets(os.Environ())
 	// A script that is killed may leave a child that holds the output open.
 	command.WaitDelay = programTimeout
 	text, err := command.Output()
+	if failed, is := errors.AsType[*exec.ExitError](err); is && len(failed.Stderr) > 0 {
+		err = fmt.Errorf("%w: %.300q", err, bytes.TrimSpace(failed.Stderr))
+	}
 	if err == nil {
 		err = json.Unmarshal(text, &build)
 	}
@@ -217,7 +237,7 @@ func (s *supervisor) checkSetup(ctx context.Context, from *setup, need Need) err
 func checkInstalled(ctx context.Context, h home.Home, config *Config, own Build, need Need) error {
 	program, build := "the validator's program", own
 	if path, listed := config.Programs[need.Application]; listed {
-		named, err := askBuild(ctx, h, path)
+		named, err := askBuild(ctx, h, config, path)
 		if err != nil {
 			return err
 		}

@@ -131,6 +131,11 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 	if err != nil {
 		return nil, err
 	}
+	if s.mustConfine(config, genesis) {
+		if err := s.confine(&command, &first, genesis); err != nil {
+			return nil, errors.Join(err, service.close())
+		}
+	}
 	p.otherHost = service.otherHost
 	command.Serve = func(conn net.Conn) {
 		if err := errors.Join(service.serve(conn), service.close()); err != nil {
@@ -150,7 +155,7 @@ func (s *supervisor) askRules(from program, config *Config, genesis *chain.Genes
 	if reached <= chain.FirstRules && from.checkSigner() == nil {
 		return nil
 	}
-	if from.Build, err = askBuild(context.Background(), s.Home, from.path); err != nil {
+	if from.Build, err = askBuild(context.Background(), s.Home, config.ifNames(genesis), from.path); err != nil {
 		return err
 	}
 	return cmp.Or(from.checkRules(genesis.Name, reached), from.checkSigner())

@@ -12,6 +12,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine/flow"
 	"harbor/internal/host/child"
+	"harbor/internal/host/home"
 	"harbor/internal/node"
 	"harbor/internal/sleep"
 )
@@ -39,6 +40,8 @@ type order struct {
 	// Only the first order has a Config, and says which ledger to run.
 	Config *Config        `json:"config,omitempty"`
 	Ledger chain.LedgerID `json:"ledger,omitempty"`
+	// Home, in the first order of a confined node, takes the place of the real one.
+	Home home.Home `json:"home,omitempty"`
 	// Signs, in the first order, means that the supervisor serves a signer. One of 0.3 does not, while it rolls its nodes to this release.
 	Signs bool `json:"signs,omitempty"`
 }

@@ -38,7 +38,7 @@ func (s *supervisor) readInstallation(ctx context.Context) (*Config, *installati
 		return nil, nil, err
 	}
 	installed := &installation{program{path: followLinks(s.Program)}, pinPrograms(ctx, s.Home, config)}
-	if installed.Build, err = askBuild(ctx, s.Home, installed.path); err != nil {
+	if installed.Build, err = askBuild(ctx, s.Home, nil, installed.path); err != nil {
 		return nil, nil, err
 	}
 	rules := node.RulesReached(config.Node(s.Home, s.ledger(chain.ProviderID).genesis).Dir)

@@ -36,6 +36,7 @@ func (s Site) serve(parent *child.Link) error {
 	if err := parent.Receive(&first); err != nil {
 		return err
 	}
+	s.Home = cmp.Or(first.Home, s.Home)
 	genesis, err := s.Home.Genesis(first.Ledger)
 	if err != nil {
 		return err
@@ -49,6 +50,7 @@ func (s Site) serve(parent *child.Link) error {
 			return err
 		}
 	}
+	s.guardModules(&config, &first)
 	cores := newCoreShare()
 	config.Blocked, config.Cores, config.Retired = first.Blocked, cores.grant, first.retirement()
 	running, err := s.Start(config)

@@ -20,11 +20,17 @@ const (
 func (s *supervisor) watch(ctx context.Context) {
 	warnings := &warnings{log: s.Log, warnedAt: map[topic]time.Time{}, mayStop: map[chain.LedgerID]bool{}}
 	var seekLateAt time.Time
+	if err := s.config.Load().checkConfinement(s.Home); err != nil {
+		s.Log.Warn("this validator would miss the blocks of any builder's ledger", "cause", err)
+	}
 	for sleep.For(ctx, watchInterval) {
 		s.keys.Check(ctx)
 		s.profile.Check()
 		for _, l := range s.all() {
 			s.setupOf(l).config.Signed(s.Home, l.genesis).NoteRules()
+		}
+		if err := s.refreshPublicHome(); err != nil && warnings.isDue("public", chain.ProviderID) {
+			s.Log.Warn("confined nodes cannot be given the newest profile", "cause", err)
 		}
 		status := s.status(ctx, true)
 		s.notify(statusLine(status))

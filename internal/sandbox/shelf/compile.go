@@ -11,8 +11,11 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"harbor/chain"
 	"harbor/internal/sandbox"
+	"harbor/internal/sleep"
 )
 
 // Limits bound the compiling of a module, which its size does not. They differ from the sandbox's other limits in that
@@ -50,6 +53,28 @@ func (s Shelf) Compile(ctx context.Context, hash chain.Hash, limits Limits) (Lab
 		return Label{}, result.Refusal
 	}
 	return result.Label, nil
+}
+
+// AwaitCompiled reports whether a module is compiled, once any process that is compiling it has finished.
+func (s Shelf) AwaitCompiled(ctx context.Context, hash chain.Hash) bool {
+	defer s.takeTurn(ctx, hash)()
+	_, err := s.unseal(hash)
+	return err == nil
+}
+
+// takeTurn spares work, since a supervisor and its node often want a module at the same moment. One compiles, and the other
+// finds the result. It goes ahead after a while in any case, so a node that is paused holds up nobody.
+func (s Shelf) takeTurn(ctx context.Context, hash chain.Hash) (end func()) {
+	file, err := s.Open(hash)
+	if err != nil {
+		return func() {}
+	}
+	ctx, cancel := context.WithTimeout(ctx, ForApproval.Processor)
+	defer cancel()
+	for isAlive := true; isAlive && errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK); {
+		isAlive = sleep.For(ctx, 50*time.Millisecond)
+	}
+	return func() { _ = file.Close() }
 }
 
 func runCompiler(ctx context.Context, o order) ([]byte, error) {

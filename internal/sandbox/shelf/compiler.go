@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -89,13 +90,7 @@ func (l Limits) await() error {
 }
 
 func (s Shelf) compileHere(hash chain.Hash) (Label, error) {
-	// A supervisor and its node often want a module at the same moment. One compiles, and the other finds the result.
-	turn, err := s.Open(hash)
-	if err != nil {
-		return Label{}, err
-	}
-	defer func() { _ = turn.Close() }()
-	_ = unix.Flock(int(turn.Fd()), unix.LOCK_EX) // Without the lock, both do the work.
+	defer s.takeTurn(context.Background(), hash)()
 	if label, err := s.unseal(hash); err == nil {
 		return label, nil
 	}

@@ -25,7 +25,7 @@ type Dir struct {
 
 // OpenDir opens a folder, and makes it if it is absent.
 func OpenDir(path string) (*Dir, error) {
-	if err := makeDir(filepath.Clean(path)); err != nil {
+	if err := MakeDir(filepath.Clean(path)); err != nil {
 		return nil, fmt.Errorf("cannot make the data folder: %w", err)
 	}
 	lock := flock.New(filepath.Join(path, lockName))
@@ -43,13 +43,13 @@ func OpenDir(path string) (*Dir, error) {
 	return &Dir{path: path, lock: lock}, nil
 }
 
-// makeDir is os.MkdirAll, but durable: flushed files are of no use in a folder that a crash undoes.
-func makeDir(path string) error {
+// MakeDir is os.MkdirAll, but durable: flushed files are of no use in a folder that a crash undoes.
+func MakeDir(path string) error {
 	parent := filepath.Dir(path)
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
 		return err
 	}
-	if err := makeDir(parent); err != nil {
+	if err := MakeDir(parent); err != nil {
 		return err
 	}
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {

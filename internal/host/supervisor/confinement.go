@@ -1,0 +1,120 @@
+package supervisor
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/host/child"
+	"harbor/internal/host/confine"
+	"harbor/internal/host/home"
+	"harbor/internal/host/modules"
+	"harbor/internal/node"
+	"harbor/internal/sandbox/shelf"
+	"harbor/internal/storage/disk"
+)
+
+// Confinement is the part of a configuration about the nodes that run a builder's code, as a program or as a module.
+type Confinement struct {
+	Unconfined        bool     `toml:"unconfined,omitempty" comment:"Let builders' code run though nothing keeps it from this host's keys."`
+	ConfinedMemoryMiB uint32   `toml:"confined_memory_mib,omitempty" comment:"The most memory for a node that runs a builder's code. The default is 4096."`
+	ConfinedReads     []string `toml:"confined_reads,omitempty" comment:"Further files and folders that such a node may read, as when its program is a script."`
+}
+
+// defaultConfinedMiB is several times what a node takes with the largest state under the heaviest load.
+const defaultConfinedMiB = 4096
+
+// checkConfinement returns why builders' code may not run on this host.
+func (c *Config) checkConfinement(h home.Home) error {
+	if err := confine.Check(); err != nil && !c.Unconfined {
+		return fmt.Errorf("a builder's code cannot be confined on this host (%w); to let it run all the same, set unconfined = true in %s", err, ConfigPath(h))
+	}
+	return nil
+}
+
+// confined returns how to start a builder's code under a policy, unless the operator has done without.
+func (c *Config) confined(h home.Home, policy confine.Policy, program string, args ...string) (string, []string, error) {
+	if err := c.checkConfinement(h); err != nil || c.Unconfined {
+		return program, args, err
+	}
+	policy.Secret, policy.MemoryBytes = []string{string(h), c.dataFolder(h)}, uint64(cmp.Or(c.ConfinedMemoryMiB, defaultConfinedMiB))<<20
+	policy.Read = append(policy.Read, c.ConfinedReads...)
+	program, args = policy.Command(program, args...)
+	return program, args, nil
+}
+
+// ownShelf is where a confined node keeps the modules that its home lacks. Once it exists, the node is always confined.
+func ownShelf(data string) string { return filepath.Join(data, "modules") }
+
+func (s *supervisor) mustConfine(config *Config, genesis *chain.Genesis) bool {
+	_, err := os.Stat(ownShelf(config.Node(s.Home, genesis).Dir))
+	return !config.Unconfined && (config.ifNames(genesis) != nil || err == nil || s.runsModule(genesis))
+}
+
+// publicFolders of a home hold only what every node serves to anyone.
+var publicFolders = []string{"genesis", "states", "modules"}
+
+// confine changes how a node is started, so that it can write only its own ledger's data, and sees only the public home.
+func (s *supervisor) confine(command *child.Command, first *order, genesis *chain.Genesis) (err error) {
+	config, public := *first.Config, publicHome(s.Home)
+	config.Data = config.dataFolder(s.Home)
+	first.Config, first.Home = &config, public
+	data := config.Node(s.Home, genesis).Dir
+	// The ledger's own two files may be links that lead out of their folders, as on a devnet.
+	policy := confine.Policy{Read: []string{string(public), s.Home.GenesisPath(genesis.Ledger), s.Home.StatePath(genesis.FirstState)}, Write: []string{data}}
+	for _, base := range []Endpoint{config.peerListen(), config.apiListen()} {
+		policy.Listen = append(policy.Listen, base.Port+uint16(genesis.Slot))
+	}
+	if err := cmp.Or(disk.MakeDir(data), disk.MakeDir(string(public)), s.refreshPublicHome()); err != nil {
+		return err
+	}
+	for _, name := range publicFolders {
+		policy.Read = append(policy.Read, s.Home.Path(name))
+		if err := cmp.Or(disk.MakeDir(s.Home.Path(name)), os.Symlink(filepath.Join("..", name), public.Path(name))); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	command.Program, command.Args, err = config.confined(s.Home, policy, command.Program, command.Args...)
+	return err
+}
+
+// publicHome is the home that confined nodes see. A rule for a file ends when that file is replaced, as the profile often
+// is, and a rule for the real home would open the keys. So this one has copies of such files, and links to the rest.
+func publicHome(h home.Home) home.Home { return home.Home(h.Path("public")) }
+
+// refreshPublicHome brings those copies up to date, if any node has been confined.
+func (s *supervisor) refreshPublicHome() (failure error) {
+	public := publicHome(s.Home)
+	if _, err := os.Stat(string(public)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range []string{filepath.Base(s.Home.ProfilePath()), consentFile} {
+		original, err := os.ReadFile(s.Home.Path(name))
+		if errors.Is(err, fs.ErrNotExist) {
+			err = os.RemoveAll(public.Path(name))
+		} else if copied, _ := os.ReadFile(public.Path(name)); err == nil && !bytes.Equal(copied, original) {
+			err = home.WriteFile(public.Path(name), original)
+		}
+		failure = errors.Join(failure, err)
+	}
+	return failure
+}
+
+// guardModules runs in the node's process, and sees to it that no module runs there unconfined without consent.
+func (s Site) guardModules(config *node.Config, first *order) {
+	own := ownShelf(config.Dir)
+	if isConfined := first.Home != ""; isConfined {
+		config.LoadModule = modules.ConfinedLoader(s.Home, shelf.Shelf(own), config.Log)
+	} else if !first.Config.Unconfined {
+		config.LoadModule = func(context.Context, chain.Hash) (*app.Application, error) {
+			return nil, cmp.Or(disk.MakeDir(own), node.ErrNotConfined)
+		}
+	}
+}
