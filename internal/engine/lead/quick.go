@@ -33,5 +33,5 @@ func (l *Leader) Quick(pool *mempool.Pool, m Moment, at time.Duration, isBegun b
 	bytes := mempool.BytesOf(entries)
 	l.room, l.bytes, l.backlog = l.room-bytes, l.bytes+bytes, l.backlog+mempool.BytesOf(old)
 	l.parts, l.sentAt = 0, alarm.Now
-	return Cut{Entries: entries, Opens: true, Ends: true, Haste: spread.Last}, true
+	return Cut{Entries: entries, Opens: true, Ends: true, Haste: spread.Only}, true
 }

@@ -29,9 +29,13 @@ func (p *Pace) BlocksPerTurn() uint64 {
 	return uint64(p.interval / p.gap)
 }
 
-// ObserveQuick takes a quick block that was saved so long after this node could begin on it.
-func (p *Pace) ObserveQuick(span time.Duration) {
-	p.spans = append(p.spans[max(len(p.spans)+1-keptSpans, 0):], span)
+// ObserveSpan takes a block of a quick ledger that was saved so long after this node had both its proposal and its parent.
+// One that was alone in its turn counts as several, so that a ledger which has given up quick blocks soon tries again.
+func (p *Pace) ObserveSpan(span time.Duration, wasAlone bool) {
+	if p.spans = append(p.spans, span); wasAlone {
+		p.spans = append(p.spans, span, span, span)
+	}
+	p.spans = p.spans[max(len(p.spans)-keptSpans, 0):]
 	p.cycle = slices.Sorted(slices.Values(p.spans))[len(p.spans)/2]
 }
 

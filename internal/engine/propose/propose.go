@@ -149,7 +149,9 @@ func (p *Proposer) Advance(h *height.Height, alarm *pace.Alarm) bool {
 	if !due {
 		return false
 	}
-	if quickAt != pace.Never {
+	if cut.Opens && cut.Ends && t.Place > 0 {
+		cut.Haste = spread.Only
+	} else if quickAt != pace.Never {
 		cut.Haste = max(cut.Haste, spread.Late)
 	}
 	p.dealCut(h, t, cut, isQuick, alarm.Now)

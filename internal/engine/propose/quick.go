@@ -58,6 +58,10 @@ func (p *Proposer) plan(h *height.Height, t ahead.Target, now time.Duration) (m 
 		return p.moment(h, t, due), pace.Never
 	}
 	quickAt = p.nextCut(h, t.Stream().Position().Height-h.Number)
+	if p.gap(h) > max(p.Pace.Gap(), p.Pace.Period()/3) {
+		// So few quick blocks would gain too little, and only one that is streamed keeps full links and cores busy.
+		return p.moment(h, t, due), pace.Never
+	}
 	if t.IsNextTurn {
 		due = max(h.OnGrid, now-p.Pace.Period()/2) + p.Pace.Period()
 	}
@@ -78,21 +82,32 @@ func (p *Proposer) plan(h *height.Height, t ahead.Target, now time.Duration) (m 
 //
 // A leader among the quorum thus waits until the parent is final or due to be, and a distant one does not.
 func (p *Proposer) nextCut(h *height.Height, undecided uint64) time.Duration {
+	gap, cycle := p.gap(h), p.Pace.Cycle()
 	if undecided == 0 {
-		return p.cutAt + p.Pace.Gap()
+		return p.cutAt + gap
 	}
+	ownSpan := max(cycle, p.quorumTrip+cycle/4)
+	return max(p.cutAt+max(gap, cycle), h.OpenedAt+time.Duration(undecided+1)*cycle-ownSpan)
+}
+
+// busyShare keeps validators at work on quick blocks for at most one part in so many of their time.
+const busyShare = 3
+
+// gap returns the ledger's, or a wider one. What distance does not explain of a cycle is work, or a wait for a core, a disk or a link.
+func (p *Proposer) gap(h *height.Height) time.Duration {
 	if p.measuredIn != h.Turn {
 		p.quorumTrip, p.measuredIn = p.tripToQuorum(h), h.Turn
 	}
-	cycle := p.Pace.Cycle()
-	ownSpan := max(cycle, p.quorumTrip+cycle/4)
-	return max(p.cutAt+cycle, h.OpenedAt+time.Duration(undecided+1)*cycle-ownSpan)
+	return max(p.Pace.Gap(), busyShare*(p.Pace.Cycle()-p.quorumTrip))
 }
 
+// tripToQuorum counts only those who attend.
 func (p *Proposer) tripToQuorum(h *height.Height) time.Duration {
 	powers := map[time.Duration]uint64{}
 	for seat, member := range h.Set.Members() {
-		powers[p.Rider.TripTo(seat)] += member.Power
+		if hasJustSigned(h, member.Name) {
+			powers[p.Rider.TripTo(seat)] += member.Power
+		}
 	}
 	var power uint64
 	for _, trip := range slices.Sorted(maps.Keys(powers)) {

@@ -75,9 +75,9 @@ type Block struct {
 	stream   *spread.Stream
 	run      *execute.Run
 	proposal *wire.Proposal
-	// outline stands in for the proposal until the block has been run. It came at outlinedAt.
-	outline    *wire.Proposal
-	outlinedAt time.Duration
+	// outline stands in for the proposal until the block has been run. The first of them came at endedAt.
+	outline *wire.Proposal
+	endedAt time.Duration
 	// checking counts the parts that are being checked.
 	checking int
 	tab      wire.Tab
@@ -153,12 +153,20 @@ func (b *Block) IsWhole() bool {
 // Outline returns the leader's word that the block has all its parts, or nil if it has sent none.
 func (b *Block) Outline() *wire.Proposal { return b.outline }
 
-// OutlinedAt returns the uptime at which that was taken, or 0.
-func (b *Block) OutlinedAt() time.Duration { return b.outlinedAt }
+// EndedAt returns the uptime at which the outline or else the proposal was taken, or 0.
+func (b *Block) EndedAt() time.Duration { return b.endedAt }
+
+// OutlinedAt is EndedAt for a block with an outline, and otherwise 0.
+func (b *Block) OutlinedAt() time.Duration {
+	if b.outline == nil {
+		return 0
+	}
+	return b.endedAt
+}
 
 // TakeOutline takes the round's first, which arrived then by the wall clock.
 func (b *Block) TakeOutline(outline *wire.Proposal, arrived chain.Time, now time.Duration) {
-	b.outline, b.outlinedAt, b.Trace.Proposed = outline, max(now, 1), arrived
+	b.outline, b.endedAt, b.Trace.Proposed = outline, max(now, 1), arrived
 	b.stream.Expect(int(outline.Parts), now)
 	b.close(int(outline.Parts))
 }
@@ -220,7 +228,7 @@ func (b *Block) close(parts int) {
 
 // Propose takes the round's first proposal, which arrived then by the wall clock.
 func (b *Block) Propose(proposal *wire.Proposal, arrived chain.Time, now time.Duration) {
-	b.proposal, b.Trace.Proposed = proposal, arrived
+	b.proposal, b.Trace.Proposed, b.endedAt = proposal, arrived, cmp.Or(b.endedAt, now)
 	if proposal.Parts > 0 && !b.isOwn {
 		b.stream.Expect(int(proposal.Parts), now)
 		b.close(int(proposal.Parts))

@@ -194,8 +194,8 @@ func (p *Planner) Took(h *height.Height) time.Duration {
 	return max(p.Uptime()-h.Due, 1)
 }
 
-// workableAt returns when this node had both the outline of the block of h and its parent.
-func workableAt(h *height.Height) time.Duration { return max(h.Round.Block.OutlinedAt(), h.OpenedAt) }
+// workableAt returns when this node had both the proposal or outline of the block of h and its parent.
+func workableAt(h *height.Height) time.Duration { return max(h.Round.Block.EndedAt(), h.OpenedAt) }
 
 // Trace completes the record of the final block of h, which has just been saved.
 func (p *Planner) Trace(h *height.Height, header *chain.Header) (t trace.Block) {
@@ -215,11 +215,10 @@ func (p *Planner) Trace(h *height.Height, header *chain.Header) (t trace.Block) 
 
 // OnFinal learns from the saved block of h. took is what Took returned as it was saved.
 func (p *Planner) OnFinal(h *height.Height, block *chain.Block, took time.Duration) {
-	switch {
-	case took == 0:
-	case block.IsQuick():
-		p.Pace.ObserveQuick(took)
-	default:
+	if took > 0 && h.Parent.Gap() > 0 {
+		p.Pace.ObserveSpan(p.Uptime()-workableAt(h), !block.IsQuick() && !h.Parent.IsQuick())
+	}
+	if took > 0 && !block.IsQuick() {
 		// A block that may have waited for attendance says nothing of the pace, and clears no late leader.
 		isPlain := h.Leeway == 0
 		if late := p.Pace.IsLate(took - h.Leeway); !h.Benched && (late || h.Final().Round == 0 && isPlain) {

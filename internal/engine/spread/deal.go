@@ -23,6 +23,8 @@ const (
 	Late
 	// Last is what the votes wait for. Its shards are small, since a helper sends one to everyone in turn.
 	Last
+	// Only is a last part that holds a whole block. Its shards grow if that keeps all its helpers near.
+	Only
 )
 
 const (
@@ -49,9 +51,13 @@ func shapeOf(size, shardBytes, members int, helpers peerset.Helpers, haste Haste
 	if size == 0 || count < leastHelpers || members <= wholeMembers && size*members <= wholeTotalBytes || helpers.AllNearby && size <= shardBytes {
 		return shape{}
 	}
-	needed := (size + shardBytes - 1) / shardBytes
-	if haste == Last || needed < leastSpare {
+	fewest := (size + shardBytes - 1) / shardBytes
+	needed := fewest
+	if haste >= Last || needed < leastSpare {
 		needed = max(needed, min((size+lastShardBytes-1)/lastShardBytes, mostLastShards))
+	}
+	if haste == Only {
+		needed = max(fewest, min(needed, helpers.Near*3/4, helpers.Near-leastSpare))
 	}
 	if helpers.Wary {
 		needed = min(needed, (count-1)/2)
