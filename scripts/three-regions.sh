@@ -10,6 +10,8 @@
 # FAULT="KILL 0" or "STOP 1 2 3" signals the validators of those numbers 10 s into the load.
 # CUTS="15:B>A,B>C 4:A>C,C>A" drops what region B sends to A and C for 15 s, and then cuts A from C for 4 s. The first cut
 # begins 5 s into the load, and each is followed by 15 s of calm. "B~A" drops only packets with data. This needs nft and jq.
+# BLOCK_GAP=70ms has the consumers make quick blocks. PLACEMENT is a number that fixes who is in which region.
+# TRACE=1 also shows where each block's time went.
 # shellcheck disable=SC2086 # Lists of flags are meant to split.
 set -euo pipefail
 programs=$1 count=$2 stake=$3 rate=$4 seconds=$5
@@ -25,14 +27,14 @@ inside() { ip netns exec "$prefix$1" "${@:2}"; }
 # Regions hold 40%, 33% and 27% of the validators, whatever their stake.
 mapfile -t region_of < <(for i in $(seq 0 $((count - 1))); do
   echo $(((i * 15 >= count * 6) + (i * 15 >= count * 11)))
-done | shuf)
+done | awk -v x="${PLACEMENT:-$RANDOM}" '{ printf "%d %d\n", x = (x * 48271 + 1) % 2147483647, $1 }' | sort -n | cut -d' ' -f2)
 # A region that is cut off must hold under a third of the power. With uneven stake, this gives 45%, 32% and 23%.
 pattern=012010210201012
 [ -z "${CUTS:-}" ] || for i in "${!region_of[@]}"; do region_of[i]=${pattern:i%15:1}; done
 hosts=$(for region in "${region_of[@]}"; do echo "198.18.0.$((region + 1))"; done | paste -sd,)
 export HARBOR_HOME=$work/home GOMAXPROCS=${GOMAXPROCS:-2}
 "$programs/harbor-lab" layout --hosts "$hosts" --index "$(seq -s, 0 $((count - 1)))" --seed "$seed" --genesis "$genesis" \
-  --stake "$stake" ${LAYOUT:---consumers 1} >/dev/null
+  --stake "$stake" ${LAYOUT:---consumers 1} ${BLOCK_GAP:+--block-gap $BLOCK_GAP} >/dev/null
 for i in "${!region_of[@]}"; do
   [ "$cores" = 0 ] || pinned=(taskset -c "$((i * cores))-$(((i + 1) * cores - 1))")
   ip netns exec "$prefix${region_of[i]}" "${pinned[@]}" "$programs/harbor" validator run \
@@ -76,7 +78,13 @@ fi
 measured=$(for i in "${!region_of[@]}"; do [ "${region_of[i]}" != 0 ] || echo "--validator v$i"; done)
 [ -n "$signal${CUTS:-}" ] || inside 0 "$programs/harbor-lab" usage $measured --start $start --duration "${seconds}s"
 wait "${shares[@]}"
-"$programs/harbor-lab" report "$work"/*.summary
+traces=()
+for region in ${TRACE:+0 1 2}; do
+  # A supervisor answers only within its region.
+  inside "$region" "$programs/harbor-lab" trace --out "$work/$region.traces" --region "$region" &>/dev/null || true
+  traces+=("$work/$region.traces")
+done
+"$programs/harbor-lab" report "$work"/*.summary "${traces[@]}"
 for span in "${spans[@]}"; do
   read -r name from to <<<"$span"
   echo "$name: p99 in A, B and C" "$(for summary in "$work"/?.summary; do

@@ -23,7 +23,7 @@ func (t *Tally) watchLate(vote *chain.Vote) {
 			return
 		}
 		if held.convicted = conflicts && t.holds(&held.Vote); held.convicted {
-			t.conflicts = append(t.conflicts, [2]chain.Vote{held.Vote, *vote})
+			t.convict(held.Vote, *vote)
 			return
 		}
 	}

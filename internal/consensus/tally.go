@@ -14,6 +14,9 @@ import (
 // That is sound only for a vote from its signer's own link, where a bad one can displace nobody
 // else's. One that comes any other way is checked at once.
 type Tally struct {
+	// OnConflict, if set, is called when TakeConflicts has more to return.
+	OnConflict func()
+
 	domain chain.Domain
 	set    *chain.Set
 	boxes  map[boxKey]*box
@@ -129,7 +132,7 @@ func (t *Tally) add(vote *chain.Vote, state ballotState) {
 		if first := held.vote(vote.Statement, int(vote.Signer)); held.state == genuine || t.holds(&first) {
 			held.state = conflicted
 			if first.ConflictsWith(vote) {
-				t.conflicts = append(t.conflicts, [2]chain.Vote{first, *vote})
+				t.convict(first, *vote)
 			}
 			return
 		}
@@ -160,6 +163,12 @@ func (t *Tally) clear(b *box, signer int) {
 func (b *ballot) vote(s chain.Statement, signer int) chain.Vote {
 	s.Block = b.block
 	return chain.Vote{Statement: s, Signer: uint16(signer), Signature: b.signature}
+}
+
+func (t *Tally) convict(first, second chain.Vote) {
+	if t.conflicts = append(t.conflicts, [2]chain.Vote{first, second}); t.OnConflict != nil {
+		t.OnConflict()
+	}
 }
 
 // TakeConflicts returns the double-signs noticed since the last call.

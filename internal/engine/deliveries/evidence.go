@@ -12,7 +12,7 @@ func (d *Desk) Evidence() []*chain.Evidence { return slices.Clone(d.detected) }
 
 // ReportConflicts turns the conflicts that the tallies have noticed into evidence.
 func (d *Desk) ReportConflicts(h *height.Height) {
-	for _, tally := range d.Tallies.All() {
+	for _, tally := range d.Tallies.TakeSuspects() {
 		for _, pair := range tally.TakeConflicts() {
 			d.report(h, tally.Set(), &chain.Evidence{Ledger: d.Domain.Ledger, First: pair[0], Second: pair[1]})
 		}

@@ -71,7 +71,7 @@ func (p *Proposer) plan(h *height.Height, t ahead.Target, now time.Duration) (m 
 		// An opening of its own would shut out the last quick block.
 		m.OpenFrom = m.Due
 	}
-	if !isLight || t.Lead.Opened() || max(quickAt, now) >= m.Due || t.Place >= h.Parent.MostQuickBlocks() || max(p.AgreedTime(), p.Now()) >= h.Parent.LeaseEnd {
+	if !isLight || t.Lead.Opened() || max(quickAt, now) >= m.Due || t.Place >= h.Parent.MostQuickBlocks() || max(h.Stamp, p.Now()) >= h.Parent.LeaseEnd {
 		return m, pace.Never
 	}
 	return m, quickAt
@@ -123,11 +123,11 @@ func (p *Proposer) quickOpening(h *height.Height) *wire.Opening {
 	return &wire.Opening{Time: p.AgreedTime(), Deliveries: p.Prover.Mark(h.Parent, nil)}
 }
 
-// outline ends a block that this validator will not wait to run.
+// outline ends a block that this validator will not wait to run. A turn keeps its collectors, since each new one costs everybody a ping.
 func (p *Proposer) outline(h *height.Height, t ahead.Target, isQuick bool, now time.Duration) {
 	outline := &wire.Proposal{
 		Vote:  chain.Vote{Statement: chain.Statement{Kind: chain.KindProposal, Position: t.Stream().Position()}, Signer: uint16(h.Self)},
-		Parts: uint8(t.Stream().Len()), Collectors: voting.Collectors(p.helpers(h, t.Place, isAround)), Spare: wire.TurnGoesOn,
+		Parts: uint8(t.Stream().Len()), Collectors: voting.Collectors(p.helpers(h, 0, isAround)), Spare: wire.TurnGoesOn,
 	}
 	if p.cutAt = now; !isQuick {
 		outline.Spare = p.spare(h)

@@ -24,21 +24,23 @@ type Tallies struct {
 	commits map[uint64]*chain.Certificate
 	// missed counts, by name, the full blocks in a row whose attendance has left a validator out.
 	missed map[string]int
+	// hasConflict spares each event a look at every tally.
+	hasConflict bool
 }
 
 // Enter starts the tally of the height after head, whose commit certificate is given.
 func (t *Tallies) Enter(head *ledger.Head, commit *chain.Certificate) *consensus.Tally {
 	if t.height != head.Height {
 		// After a snapshot or at a start, the last full block gets an empty one for its attendance.
-		t.all, t.commits = []*consensus.Tally{consensus.NewTally(head.Domain, head.FullSigners(), t.Verify)}, nil
+		t.all, t.commits = []*consensus.Tally{t.newTally(head.Domain, head.FullSigners())}, nil
 		for range head.Height - head.LastFull().Height {
-			t.all = append(t.all, consensus.NewTally(head.Domain, head.Signers, t.Verify))
+			t.all = append(t.all, t.newTally(head.Domain, head.Signers))
 		}
 	}
 	if commit != nil {
 		t.all[len(t.all)-1].Reach(commit.Round)
 	}
-	current := consensus.NewTally(head.Domain, head.NextSigners, t.Verify)
+	current := t.newTally(head.Domain, head.NextSigners)
 	watched := watchedHeights + head.MostQuickBlocks()
 	t.all, t.height = append(slices.Delete(t.all, 0, max(len(t.all)-int(watched), 0)), current), head.Height+1
 	if t.commits == nil {
@@ -68,8 +70,20 @@ func (t *Tallies) At(height uint64) *consensus.Tally {
 // Commit returns the certificate of the parent or, on a quick ledger, of any block within a turn of it. It may be nil.
 func (t *Tallies) Commit(height uint64) *chain.Certificate { return t.commits[height] }
 
-// All returns every tally that is kept.
-func (t *Tallies) All() []*consensus.Tally { return t.all }
+func (t *Tallies) newTally(domain chain.Domain, set *chain.Set) *consensus.Tally {
+	tally := consensus.NewTally(domain, set, t.Verify)
+	tally.OnConflict = func() { t.hasConflict = true }
+	return tally
+}
+
+// TakeSuspects returns every tally if one has noticed a double-sign since the last call, and otherwise none.
+func (t *Tallies) TakeSuspects() []*consensus.Tally {
+	if !t.hasConflict {
+		return nil
+	}
+	t.hasConflict = false
+	return t.all
+}
 
 // Missed returns how many of the newest blocks, in a row, a validator did not attend.
 func (t *Tallies) Missed(name string) int { return t.missed[name] }
