@@ -72,9 +72,9 @@ func (r *Rules) deadline(s Situation) time.Duration {
 	begun, proposalAt := r.expects(s.RoundTrip, s.WorkedAt, wait)
 	isProposed := r.current.proposal != nil || s.OutlinedAt != 0
 	if s.OutlinedAt != 0 {
-		// A quick block is due when it comes.
+		// A quick block is due when it comes, and is small.
 		came := max(s.OutlinedAt, r.current.opened)
-		proposalAt = min(proposalAt, max(came+s.RoundTrip/2, s.WorkedAt), came+2*wait)
+		proposalAt, timeout = min(proposalAt, max(came+s.RoundTrip/2, s.WorkedAt), came+2*wait), 2*wait
 	}
 	switch {
 	case s.Leader == Faulty || r.current.proposal != nil && r.refuses(r.current.proposal):

@@ -64,8 +64,6 @@ type Height struct {
 	// Attended are the coming leaders that have been sent this validator's commit.
 	Attended []chain.PublicKey
 
-	// OnGrid is when the turn's full block would be due had its parent been final in time.
-	OnGrid time.Duration
 	// Stamp is the time that the block will bear if it is proposed when due.
 	Stamp chain.Time
 	// OpenedAt is the uptime at which the node entered the height.

@@ -13,6 +13,8 @@ type Tenure struct {
 	// Turn is its number, and BegunAt the uptime at which this node entered it.
 	Turn    uint64
 	BegunAt time.Duration
+	// OnGrid is when its full block would be due had the last one been final in time.
+	OnGrid time.Duration
 	// FullCommit and FullTally are the certificate and the votes of the last full block, whose attendance the turn will record. Both
 	// are nil at height 1. The certificate is also nil at a node that has joined in the middle of the turn, from a snapshot.
 	FullCommit *chain.Certificate

@@ -43,7 +43,7 @@ func (p *Pace) ObserveSpan(span time.Duration, wasAlone bool) {
 // votes alike. It grows when machines, disks or links fill, and blocks that came any sooner would only queue.
 func (p *Pace) Cycle() time.Duration {
 	if len(p.spans) == 0 {
-		return max(p.gap, p.usual)
+		return p.usual
 	}
-	return max(p.gap, p.cycle)
+	return p.cycle
 }

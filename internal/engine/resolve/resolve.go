@@ -109,9 +109,9 @@ func (s *Search) hold(awaitsParts bool) (hold catchup.Hold) {
 		hold.Until = h.OnGrid + s.Pace.LedgersPatience()
 	}
 	// Quick blocks have no due time, and a node that gave each of them that long would never draw level.
-	if s.Pace.Gap() > 0 {
-		if hold.Until = min(hold.Until, h.OpenedAt+s.Pace.Cycle()); hold.AfterClaim == grace {
-			hold.AfterClaim = min(grace, s.Pace.Cycle())
+	if wait := max(s.Pace.Gap(), s.Pace.Cycle()); s.Pace.Gap() > 0 {
+		if hold.Until = min(hold.Until, h.OpenedAt+wait); hold.AfterClaim == grace {
+			hold.AfterClaim = min(grace, wait)
 		}
 	}
 	return hold

@@ -7,6 +7,7 @@
 package rounds
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -85,7 +86,7 @@ func (p *Planner) OpenHeight(parent *ledger.Head, commit *chain.Certificate, now
 		Self: self, Due: due, Leeway: leeway, Patience: patience, Beat: p.Pace.Beat(), Gather: p.Pace.Gather(), Hurries: parent.Gap() > 0,
 		ClockAllowance: parent.Settings.ClockAllowance, LeaseEnd: parent.LeaseEnd,
 	}, now)
-	h.OnGrid, h.Stamp, h.DueAt = now+place, clock.Add(chain.DurationOf(wait)), h.EnteredAt.Add(chain.DurationOf(wait))
+	h.OnGrid, h.Stamp, h.DueAt = cmp.Or(h.OnGrid, now+place), clock.Add(chain.DurationOf(wait)), h.EnteredAt.Add(chain.DurationOf(wait))
 	h.Benched = h.Leader() != self && p.bench.Holds(h.Member(h.Leader()).Name, now)
 	// A quorum has given up on this leader, though its last quick block was locked.
 	h.Benched = h.Benched || parent.IsQuick() && commit.Round > 0

@@ -153,6 +153,10 @@ func (s *Stream) lettersOf(p *part, seats []int, now time.Duration) (letters []o
 		return []outbox.Letter{outbox.Block.Letter(s.Peers.Readers(-1, now), &wire.Message{Part: p.word}).Beside()}
 	}
 	for index, seat := range seats {
+		// The set may have shrunk while the word was being signed.
+		if seat >= s.Peers.Members().Len() {
+			continue
+		}
 		m := p.shard(index)
 		m.Shard.PassOn = true
 		letter := outbox.Block.Letter(s.Peers.ToSeat(seat), m)
