@@ -39,6 +39,7 @@ func (l lab) witnessCommand() *cobra.Command {
 	flags.BoolVar(&o.Short, "short", false, "deal five kinds of fault, in under two minutes")
 	flags.IntVar(&o.Validators, "validators", 5, "the devnet's validators, besides one on standby")
 	flags.IntVar(&o.Rate, "rate", 200, "the background load on each ledger, in transactions a second")
+	console.BlockGapFlag(command, &o.BlockGap, "each consumer")
 	flags.StringVar(&o.Programs, "bin", "", "the `folder` with harbor and harbor-lab (default that of this program)")
 	command.AddCommand(l.witnessWatchCommand(), &cobra.Command{
 		Use:     "check FILE",

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -23,7 +24,9 @@ var keepHeadroom = sync.OnceFunc(func() {
 })
 
 func adjustCollector(least int) {
-	debug.SetGCPercent(gcPercent(least, readMetric("/gc/heap/live:bytes")))
+	// A ledger's nodes allocate alike. Without a little chance they would all collect during the same block, and no quorum would be free.
+	percent := gcPercent(least, readMetric("/gc/heap/live:bytes"))
+	debug.SetGCPercent(max(least, percent*(70+rand.N(61))/100))
 	// Nothing refers to this object, so the next collection ends it.
 	runtime.AddCleanup(new(*int), adjustCollector, least)
 }

@@ -37,7 +37,9 @@ type recorded struct {
 }
 
 func stateOf(t require.TestingT, l *ledgertest.Ledger) *statement {
-	s, err := readStatement(l.Machine().Pin(), l.Head().Moment())
+	moment := l.Head().Moment()
+	moment.Height = l.Head().Height
+	s, err := readStatement(l.Machine().Pin(), moment)
 	require.NoError(t, err)
 	return s
 }

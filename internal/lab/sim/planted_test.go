@@ -117,6 +117,22 @@ var slowdowns = []bug{
 	{"no limit on a block's size", "internal/engine/flow/window.go", "max(int(bytes), leastBlockBytes)", "max(int(bytes), chain.MaxBlockTxBytes)"},
 }
 
+// Each of these is in quick blocks, which the first seeds do not draw.
+var quickBugs = []bug{
+	{"a turn may be dragged out", "internal/engine/follow/outline.go", "return block.IsQuick() &&", "return false &&"},
+	{"an outline's lies about time pass", "internal/engine/follow/outline.go", "h.Round.Block.Trace.Proposed", "block.Header.Time"},
+	{"a stale part is a forgery", "internal/engine/follow/follow.go", "spread.ErrUnsigned) &&", "spread.ErrUnsigned) && false &&"},
+	{"parts dealt ahead refer to the wrong past", "internal/engine/roundblock/block.go", "if !b.IsAhead() {", "if true {"},
+	{"helpers pass nothing on early", "internal/engine/ahead/ahead.go", "m.Shard != nil && m.Shard.PassOn &&", "false &&"},
+	{"attendance is the parent's", "internal/engine/verify/verify.go", "parent.Head.FullSigners()", "parent.Head.Signers"},
+	{"maturity counts quick blocks", "internal/crosschain/consumer/maturity.go", "b.Height-m.Height", "b.Number-m.Height"},
+	{"the gap never widens", "internal/engine/propose/quick.go", "busyShare*(p.Pace.Cycle()-p.quorumTrip)", "0"},
+}
+
+func TestPlantedQuickBugsAreCaught(t *testing.T) {
+	plantFor(t, "QuickBlocks|QuickLedger|ItsTurn", quickBugs)
+}
+
 func TestPlantedSlowdownsAreCaught(t *testing.T) { plantFor(t, "^TestFastPath", slowdowns) }
 
 // Each of these lets a minority take turns. That shows only over more calm blocks than a storm has.
@@ -132,7 +148,7 @@ func TestPlantedUsurpationsAreCaught(t *testing.T) {
 
 // Planting takes minutes, so without this a change would learn late that it had left a bug behind.
 func TestEveryBugStillFitsTheSource(t *testing.T) {
-	for _, b := range slices.Concat(bugs, slowdowns, usurpations) {
+	for _, b := range slices.Concat(bugs, quickBugs, slowdowns, usurpations) {
 		t.Run(b.name, func(t *testing.T) { b.overlay(t) })
 	}
 }

@@ -168,7 +168,8 @@ func TestADistantOrSlowValidatorKeepsUpWithQuickBlocksAndAttends(t *testing.T) {
 			slow.kill()
 			s.pass(time.Second)
 			slow.start()
-			s.turns(c, 10)
+			s.await("it draws level", func() bool { return slow.process.head+5 >= c.height() })
+			s.turns(c, 3)
 			attended := 0
 			for range 24 {
 				if s.turns(c, 1); c.newest().lastFull().body.Attendance.Has(0) {

@@ -41,6 +41,9 @@ func startDevnet(ctx context.Context, o Options) (devnet, error) {
 		return d, fmt.Errorf("%s is left from another run; choose another --out", d.home)
 	}
 	up := []string{"devnet", "up", "--detach", "--standby", "1", "--validators", fmt.Sprint(o.Validators)}
+	if o.BlockGap > 0 {
+		up = append(up, "--block-gap", o.BlockGap.String())
+	}
 	for _, setting := range devnetSettings {
 		up = append(up, "--set", setting)
 	}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"harbor/chain"
 	"harbor/internal/lab/witness/crowd"
 	"harbor/internal/lab/witness/record"
 	"harbor/internal/lab/witness/verdict"
@@ -33,6 +34,7 @@ type Options struct {
 	Programs         string
 	Validators, Rate int
 	Short            bool
+	BlockGap         chain.Duration
 }
 
 // Break records a devnet of its own, under load and through every kind of fault. It returns the record's path.

@@ -47,6 +47,8 @@ type Config struct {
 	Delegations []provider.FoundingDelegation
 	// Consumers run payments from height 0.
 	Consumers []string
+	// BlockGap is the term of those consumers.
+	BlockGap chain.Duration
 	// Fee is what a transaction pays on every ledger.
 	Fee uint64
 	// Application, if set, is what every consumer runs in place of payments.
@@ -127,7 +129,9 @@ func (n *Network) found(config *Config) {
 		require.NoError(n.t, app.Fund(draft, delegation.Delegator, delegation.Amount))
 	}
 	for _, name := range config.Consumers {
-		founding.Consumers = append(founding.Consumers, n.NewLedger(name))
+		launch := n.NewLedger(name)
+		launch.BlockGap = config.BlockGap
+		founding.Consumers = append(founding.Consumers, launch)
 	}
 	genesis, err := provider.Found(draft, founding)
 	require.NoError(n.t, err)

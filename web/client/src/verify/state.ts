@@ -33,7 +33,7 @@ export class ProvenState {
   /** The version of Harbor's own rules that is in force. */
   get rules(): number {
     const stored = provenValue(this.#root, this.#proof, utf8ToBytes("l/rules"));
-    return stored ? Number.parseInt(bytesToHex(stored), 16) : 1;
+    return stored ? Number.parseInt(bytesToHex(stored.subarray(0, 4)), 16) : 1;
   }
 
   /** Returns one entry, or nothing if it is proven absent. */
