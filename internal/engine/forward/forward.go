@@ -265,7 +265,7 @@ func (f *Forwarder) carrierTo(seats []int) *peerset.Peer {
 
 func (f *Forwarder) pause(left time.Duration, alarm *pace.Alarm) {
 	f.notBefore = alarm.Now + min(max(left/2, shortestPause), longestPause)
-	if f.Pace.Gap() > 0 && f.unsent.Bytes() == 0 {
+	if f.IsQuick() && f.unsent.Bytes() == 0 {
 		// The next block may be cut at any moment.
 		f.notBefore = min(f.notBefore, alarm.Now+shortestPause)
 	}
@@ -289,7 +289,7 @@ func (f *Forwarder) aim(turns []Turn, now time.Duration) (aim Turn, copies []int
 		if left = aim.Cutoff - crossing - now; left >= margin {
 			break
 		}
-		if left > -margin || aim.Delayed || aim.Lingers && left > -f.Pace.Period()/2 {
+		if left > -margin || aim.Delayed || aim.Lingers && f.IsQuick() && left > -f.Pace.Period()/2 {
 			copies = append(copies, aim.Leaders...)
 		}
 	}

@@ -76,10 +76,13 @@ func (f *Forwarder) allot(b *batch, leaders []int) {
 	// A queue leaves all at once. If every node's left at the same time, they would hold up the parent's votes.
 	period := max(f.Pace.Period(), 2*pace.LongestTrip)
 	b.fresh.shareAt, b.backlog.shareAt = pace.Never, period/2+time.Duration(f.lot(b.height, math.Sqrt2)*float64(period/2))
-	if f.unsent.Fresh.Bytes() > fresh {
+	if f.unsent.Fresh.Bytes() > fresh && !f.IsQuick() {
 		b.fresh.shareAt = b.backlog.shareAt
 	}
 }
+
+// IsQuick reports whether leaders may cut a block at any moment, so that nothing should be held back for the end of a turn.
+func (f *Forwarder) IsQuick() bool { return f.Pace.Gap() > 0 && !f.allowance.IsFull }
 
 // release frees the share if its time has come, with so much left until the cutoff.
 func (p *purse) release(left time.Duration) {

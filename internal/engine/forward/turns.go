@@ -12,7 +12,12 @@ import (
 func (f *Forwarder) Turns(h *height.Height, gaveUp bool, alarm *pace.Alarm) []Turn {
 	round, turns := h.Round, make([]Turn, 0, 1+len(h.Forecast))
 	from := min(h.RoundStart(), max(alarm.Now, h.Due))
-	doubted := gaveUp || round.GivesUpAt != 0 && alarm.Reached(round.GivesUpAt-f.Pace.Patience()/2)
+	warning := f.Pace.Patience() / 2
+	if h.Parent.IsQuick() && round.Block.Stream().Len() == 0 {
+		// Within a turn a distant validator waits a round trip longer than the quorum, which would skip without its transactions.
+		warning += min(f.Rider.TripTo(h.Leader()), f.Pace.Patience())
+	}
+	doubted := gaveUp || round.GivesUpAt != 0 && alarm.Reached(round.GivesUpAt-warning)
 	switch {
 	case h.TurnGoesOn() && !doubted && !h.MissesTurn():
 		turns = append(turns, Turn{Height: h.Turn, Leaders: []int{h.Leader()}, Cutoff: h.OnGrid, Open: round.Block.IsOpen() && alarm.Now > h.Due-pace.Lead(0), Lingers: true})

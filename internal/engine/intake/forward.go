@@ -54,6 +54,10 @@ func (in *Pools) vacancy(h *height.Height, number uint64) forward.Vacancy {
 	case leader == nil || !leader.Ended():
 		v.Window = in.Window.BlockBytes(h.Failed, in.Uptime())
 	}
+	if in.forwarder.IsQuick() {
+		// The half of the window that quick blocks may take is open from the start.
+		v.Due = min(v.Due, in.Uptime()+in.Pace.Period()*2/3)
+	}
 	return v
 }
 

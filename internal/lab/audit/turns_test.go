@@ -22,7 +22,7 @@ func foundQuick(t require.TestingT) *recording {
 // stepQuickly has each consumer make some quick blocks before its full one, if it can.
 func stepQuickly(n *ledgertest.Network, quickBlocks int) {
 	for _, c := range n.Consumers {
-		for range quickBlocks {
+		for range min(quickBlocks, int(c.Head().MostQuickBlocks())) {
 			c.Send("alice", payments.Pay.With(payments.Payment{To: ledgertest.Address("bob"), Amount: 25}))
 			_ = c.MakeQuickBlock()
 		}
@@ -60,23 +60,31 @@ func TestAQuickLedgerIsHeldToItsTurns(t *testing.T) {
 		says      string
 		doctor    func(quill *recorded)
 	}{
-		{Quorum, "has no block gap", func(l *recorded) { l.genesis.BlockGap = 0 }},
-		{Quorum, "quick block 3 of one turn", func(l *recorded) { l.genesis.BlockGap = chain.Second }},
 		{Quorum, "more than transactions", func(l *recorded) { l.all[2].add(chain.Event{Kind: chain.EventRules}) }},
 		{Quorum, "not a commit of that block", func(l *recorded) { l.all[4].attendance = &l.all[3].certificate }},
 		// Block 10 is three seconds and many blocks after that stake first signed, but only two turns.
 		{Maturity, "and 2 blocks after", func(l *recorded) {
-			l.all = l.all[:10]
 			l.all[9].MaturedThrough, l.all[9].Time = l.all[1].ProviderHeight, l.all[1].Time.Add(3*chain.Second)
 		}},
 		{Innocence, "it attended 1 of the 10", func(l *recorded) { l.all[8].attendance.Signers[0] = 0xf }},
 	} {
 		t.Run(f.says, func(t *testing.T) {
 			r.take(t)
-			quill := r.ledgers["quill"]
-			r.certified, quill.genesis = f.invariant != Quorum, new(*quill.genesis)
-			f.doctor(quill)
+			r.certified = f.invariant != Quorum
+			f.doctor(r.ledgers["quill"])
 			r.requireViolation(t, f.invariant, f.says)
 		})
 	}
+}
+
+func TestAQuickBlockNeedsTheTermAndItsTurnsLeader(t *testing.T) {
+	of := func(leader string) *block {
+		return &block{Header: chain.Header{Height: 2, Leader: leader}, results: []chain.Result{{}}}
+	}
+	require.ErrorContains(t, new(turns).check(of("v0")), "has no block gap")
+
+	checker := turns{interval: chain.Second, gap: chain.Second}
+	require.NoError(t, checker.check(of("v0")))
+	require.ErrorContains(t, checker.check(of("v1")), "in a turn of v0")
+	require.ErrorContains(t, checker.check(of("v1")), "quick block 3 of one turn")
 }

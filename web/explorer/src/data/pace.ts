@@ -23,7 +23,9 @@ export interface Beat {
 /** Adds the headers that are new since the last reading. It reads no body. */
 export async function readBeats({ service }: Node, call: Call, last: Beat[] = []): Promise<Beat[]> {
   const newest = last.at(-1);
-  const follows = newest !== undefined && Date.now() - newest.timeMs < paceWindow * 1000;
+  // One page must reach the newest block, also where blocks are quick.
+  const blockMs = Math.min(paceOf(last)?.blockMs ?? 1000, 1000);
+  const follows = newest !== undefined && Date.now() - newest.timeMs < paceWindow * blockMs;
   const status = follows ? undefined : await service.getStatus({}, call);
   const from = Math.max(
     (newest?.height ?? 0) + 1,
