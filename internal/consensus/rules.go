@@ -25,7 +25,7 @@ type Height struct {
 	Beat time.Duration
 	// Gather is how long the leader of a later round lets transactions reach it.
 	Gather time.Duration
-	// Hurries means that a later round does not wait until Due, since its block lets the next leader make quick ones.
+	// Hurries means that a later round waits for neither Due nor Gather, since its block lets the next leader make quick ones.
 	Hurries        bool
 	ClockAllowance chain.Duration
 	LeaseEnd       chain.Time
@@ -113,7 +113,7 @@ func (r *Rules) OnCertificate(c *chain.Certificate, now time.Duration) {
 		r.Patience = max(r.Patience, r.SkipTook(now))
 		r.round, r.opening, r.current = c.Round+1, c, round{opened: now, start: max(now+r.Gather, r.Due)}
 		if r.Hurries {
-			r.current.start = now + r.Gather
+			r.current.start = now
 		}
 	default: // C4
 		r.final = c

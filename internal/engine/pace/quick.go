@@ -9,8 +9,8 @@ import (
 type quick struct {
 	gap time.Duration
 	// spans holds how long the newest took here, over a few leaders' turns, and cycle is their median.
-	spans []time.Duration
-	cycle time.Duration
+	spans        []time.Duration
+	least, cycle time.Duration
 }
 
 const keptSpans = 31
@@ -36,8 +36,12 @@ func (p *Pace) ObserveSpan(span time.Duration, wasAlone bool) {
 		p.spans = append(p.spans, span, span, span)
 	}
 	p.spans = p.spans[max(len(p.spans)-keptSpans, 0):]
-	p.cycle = slices.Sorted(slices.Values(p.spans))[len(p.spans)/2]
+	sorted := slices.Sorted(slices.Values(p.spans))
+	p.least, p.cycle = sorted[0], sorted[len(sorted)/2]
 }
+
+// LeastSpan is the shortest of those that are remembered.
+func (p *Pace) LeastSpan() time.Duration { return p.least }
 
 // Cycle is how often a quorum can decide a block. The way from the leader is no part of it, since it delays the outline and the
 // votes alike. It grows when machines, disks or links fill, and blocks that came any sooner would only queue.

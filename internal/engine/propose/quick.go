@@ -1,8 +1,6 @@
 package propose
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"harbor/chain"
@@ -23,9 +21,7 @@ type quickState struct {
 	cutAt time.Duration
 	// turnBytes is the size of the open turn's final blocks, and lastTurnBytes that of the turn before.
 	turnBytes, lastTurnBytes int
-	// quorumTrip is the round trip within which a quorum lies, as measured in a turn.
-	quorumTrip time.Duration
-	measuredIn uint64
+	distances                distances
 }
 
 func (q *quickState) count(block *chain.Block, txs [][]byte) {
@@ -58,8 +54,7 @@ func (p *Proposer) plan(h *height.Height, t ahead.Target, now time.Duration) (m 
 		return p.moment(h, t, due), pace.Never
 	}
 	quickAt = p.nextCut(h, t.Stream().Position().Height-h.Number)
-	if p.gap(h) > max(p.Pace.Gap(), p.Pace.Period()/3) {
-		// So few quick blocks would gain too little, and only one that is streamed keeps full links and cores busy.
+	if p.isTooBusy(h) {
 		return p.moment(h, t, due), pace.Never
 	}
 	if t.IsNextTurn {
@@ -75,47 +70,6 @@ func (p *Proposer) plan(h *height.Height, t ahead.Target, now time.Duration) (m 
 		return m, pace.Never
 	}
 	return m, quickAt
-}
-
-// nextCut returns the earliest that a block should leave, while so many before it are undecided. It should reach the quorum just as that has
-// decided the last of them. Any sooner it would queue, and its transactions would be older for nothing.
-//
-// A leader among the quorum thus waits until the parent is final or due to be, and a distant one does not.
-func (p *Proposer) nextCut(h *height.Height, undecided uint64) time.Duration {
-	gap, cycle := p.gap(h), p.Pace.Cycle()
-	if undecided == 0 {
-		return p.cutAt + gap
-	}
-	ownSpan := max(cycle, p.quorumTrip+cycle/4)
-	return max(p.cutAt+max(gap, cycle), h.OpenedAt+time.Duration(undecided+1)*cycle-ownSpan)
-}
-
-// busyShare keeps validators at work on quick blocks for at most one part in so many of their time.
-const busyShare = 3
-
-// gap returns the ledger's, or a wider one. What distance does not explain of a cycle is work, or a wait for a core, a disk or a link.
-func (p *Proposer) gap(h *height.Height) time.Duration {
-	if p.measuredIn != h.Turn {
-		p.quorumTrip, p.measuredIn = p.tripToQuorum(h), h.Turn
-	}
-	return max(p.Pace.Gap(), busyShare*(p.Pace.Cycle()-p.quorumTrip))
-}
-
-// tripToQuorum counts only those who attend.
-func (p *Proposer) tripToQuorum(h *height.Height) time.Duration {
-	powers := map[time.Duration]uint64{}
-	for seat, member := range h.Set.Members() {
-		if hasJustSigned(h, member.Name) {
-			powers[p.Rider.TripTo(seat)] += member.Power
-		}
-	}
-	var power uint64
-	for _, trip := range slices.Sorted(maps.Keys(powers)) {
-		if power += powers[trip]; h.Set.IsQuorum(power) {
-			return trip
-		}
-	}
-	return 0
 }
 
 // quickOpening stamps a quick block with the present time.

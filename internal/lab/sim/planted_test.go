@@ -126,7 +126,7 @@ var quickBugs = []bug{
 	{"helpers pass nothing on early", "internal/engine/ahead/ahead.go", "m.Shard != nil && m.Shard.PassOn &&", "false &&"},
 	{"attendance is the parent's", "internal/engine/verify/verify.go", "parent.Head.FullSigners()", "parent.Head.Signers"},
 	{"maturity counts quick blocks", "internal/crosschain/consumer/maturity.go", "b.Height-m.Height", "b.Number-m.Height"},
-	{"the gap never widens", "internal/engine/propose/quick.go", "busyShare*(p.Pace.Cycle()-p.quorumTrip)", "0"},
+	{"full machines keep quick blocks", "internal/engine/propose/gap.go", "busyShare*(p.Pace.Cycle()-distance)", "0*distance"},
 }
 
 func TestPlantedQuickBugsAreCaught(t *testing.T) {

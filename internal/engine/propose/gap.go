@@ -1,0 +1,79 @@
+package propose
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harbor/internal/engine/height"
+)
+
+// This file spaces a leader's quick blocks. It goes by the cycle, which is how long a quorum needs for one. What distance
+// does not explain of that is work, or a wait for a core, a disk or a link.
+
+const (
+	// busyShare keeps validators at that work for at most one part in so many of their time.
+	busyShare = 3
+	// Fewer quick blocks in a turn than this would gain nothing.
+	fewestQuickBlocks = 3
+)
+
+// distances are a leader's round trips to those who attend, as measured in a turn.
+type distances struct {
+	turn uint64
+	// toQuorum takes in a quorum. No quorum has all its members within a shorter round trip of each other than withinQuorum.
+	toQuorum, withinQuorum time.Duration
+}
+
+func (p *Proposer) measure(h *height.Height) distances {
+	if p.distances.turn == h.Turn {
+		return p.distances
+	}
+	type member struct {
+		trip  time.Duration
+		power uint64
+	}
+	var members []member
+	for seat, m := range h.Set.Members() {
+		if hasJustSigned(h, m.Name) {
+			members = append(members, member{p.Rider.TripTo(seat), m.Power})
+		}
+	}
+	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.trip, b.trip) })
+	d, nearest, power := distances{turn: h.Turn}, 0, uint64(0)
+	for _, farthest := range members {
+		for power += farthest.power; h.Set.IsQuorum(power); power, nearest = power-members[nearest].power, nearest+1 {
+			if nearest == 0 {
+				d.toQuorum, d.withinQuorum = farthest.trip, farthest.trip
+			}
+			d.withinQuorum = min(d.withinQuorum, farthest.trip-members[nearest].trip)
+		}
+	}
+	p.distances = d
+	return d
+}
+
+// nextCut returns the earliest that a block should leave, while so many before it are undecided. It should reach the quorum just as that has
+// decided the last of them. Any sooner it would queue, and its transactions would be older for nothing.
+//
+// A leader among the quorum thus waits until the parent is final or due to be, and a distant one does not.
+func (p *Proposer) nextCut(h *height.Height, undecided uint64) time.Duration {
+	cycle, trip := p.Pace.Cycle(), p.measure(h).toQuorum
+	gap := max(p.Pace.Gap(), busyShare*(cycle-trip))
+	if undecided == 0 {
+		return p.cutAt + gap
+	}
+	ownSpan := max(cycle, trip+cycle/4)
+	return max(p.cutAt+max(gap, cycle), h.OpenedAt+time.Duration(undecided+1)*cycle-ownSpan)
+}
+
+// isTooBusy reports whether the turn should be one streamed block, which alone keeps full links and cores at work.
+func (p *Proposer) isTooBusy(h *height.Height) bool {
+	d := p.measure(h)
+	distance := d.toQuorum
+	if distance > p.Pace.LeastSpan() {
+		// The quorum that decides is nearer to itself than to this leader.
+		distance = d.withinQuorum
+	}
+	return busyShare*(p.Pace.Cycle()-distance) > max(p.Pace.Gap(), p.Pace.Period()/fewestQuickBlocks)
+}
