@@ -5,7 +5,19 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
 /** Lowest first. docs/typescript.md says what each holds. */
-const layers = ["errors", "gen", "chain", "application", "light", "nodes", "verify", "standing", "ledger", "client"];
+const layers = [
+  "errors",
+  "gen",
+  "chain",
+  "application",
+  "module",
+  "light",
+  "nodes",
+  "verify",
+  "standing",
+  "ledger",
+  "client",
+];
 const layerOf = (module: string) => [...layers, "api", "index"].indexOf(module.split("/")[0] ?? "");
 
 const root = fileURLToPath(new URL("../src", import.meta.url));

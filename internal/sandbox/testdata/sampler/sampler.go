@@ -16,7 +16,7 @@ import (
 var Application = &app.Application{
 	Name: "sampler", Version: 2,
 	Operations: slices.Concat(items.Application.Operations, lending.Application.Operations[1:], []app.AnyOperation{Do, Verify, Slip, Later}),
-	Queries:    slices.Concat(items.Application.Queries, lending.Application.Queries, []app.AnyQuery{Survey, AskSlip}),
+	Queries:    slices.Concat(items.Application.Queries, lending.Application.Queries, []app.AnyQuery{Survey, AskSlip, AskVerify}),
 	IsKeyless: func(v *app.View, account chain.Address) bool {
 		return account == lending.Pool || notes.Has(v, "closed") && account[0]%2 == 0
 	},
@@ -132,8 +132,12 @@ func survey(v *app.View, from chain.Address) string {
 type Signed struct{ Key, Message, Signature []byte }
 
 var Verify = app.NewOperation("verify", func(c *app.Context, s Signed) error {
-	c.Emit(chain.Event{Kind: "verified", Subject: fmt.Sprint(
-		c.VerifyEd25519(s.Key, s.Message, s.Signature), c.VerifyP256(s.Key, s.Message, s.Signature), c.SHA256(s.Message),
-	)})
+	c.Emit(chain.Event{Kind: "verified", Subject: s.judge(&c.View)})
 	return nil
 })
+
+var AskVerify = app.NewQuery("verify", func(v *app.View, s Signed) (string, error) { return s.judge(v), nil })
+
+func (s Signed) judge(v *app.View) string {
+	return fmt.Sprint(v.VerifyEd25519(s.Key, s.Message, s.Signature), v.VerifyP256(s.Key, s.Message, s.Signature), v.SHA256(s.Message))
+}

@@ -18,7 +18,13 @@ export interface Entry {
 /** A subtree of a proof. One that is pruned has nothing but its hash, and a withheld entry no value. */
 interface Subtree extends Partial<Entry> {
   hash: Uint8Array;
-  branch?: { at: number; left: Subtree; right: Subtree };
+  branch?: Branch;
+}
+
+interface Branch {
+  at: number;
+  left: Subtree;
+  right: Subtree;
 }
 
 /** Returns the entries that a proof shows, in order, if it belongs to the state with that root. */
@@ -30,10 +36,49 @@ export function provenEntries(root: string, proof: Uint8Array): Entry[] {
 
 /** Returns a key's value, or nothing if the proof shows that it has none. It throws if the proof shows neither. */
 export function provenValue(root: string, proof: Uint8Array, key: Uint8Array): Uint8Array | undefined {
-  const reached = descend(openProof(root, proof), key, endPosition);
-  if (reached.key && bytesToHex(reached.key) !== bytesToHex(key)) return undefined;
-  if (!reached.value) throw new Error("the proof leaves out an entry that was asked for");
-  return reached.value;
+  return new PartialState(root, proof).get(key);
+}
+
+const leftOut = () => new Error("the proof leaves out an entry that was asked for");
+
+/** The part of a state that a proof shows, for many reads. A read throws if the proof does not decide it. */
+export class PartialState {
+  readonly #tree: Subtree;
+
+  constructor(root: string, proof: Uint8Array) {
+    this.#tree = openProof(root, proof);
+  }
+
+  /** Returns a key's value, or nothing if it has none. */
+  get(key: Uint8Array): Uint8Array | undefined {
+    const reached = descend(this.#tree, key, endPosition);
+    if (reached.key && bytesToHex(reached.key) !== bytesToHex(key)) return undefined;
+    if (!reached.value) throw leftOut();
+    return reached.value;
+  }
+
+  /** Returns the first entry whose key has a prefix and is not before `from`, which has that prefix too. */
+  seek(prefix: Uint8Array, from: Uint8Array): Entry | undefined {
+    const nearest = descend(this.#tree, from, endPosition).key;
+    if (!nearest) throw leftOut();
+    // No key in the state agrees with `from` for longer than that one does.
+    let agreed = 0;
+    while (agreed < endPosition && bitAt(nearest, agreed) === bitAt(from, agreed)) agreed++;
+    if (agreed < 16 * prefix.length) return undefined;
+
+    let [found, later]: (Subtree | undefined)[] = [this.#tree, undefined];
+    while (found?.branch && found.branch.at < agreed) {
+      const { at, left, right }: Branch = found.branch;
+      if (!bitAt(from, at) && at >= 16 * prefix.length) later = right;
+      found = bitAt(from, at) ? right : left;
+    }
+    // Every key in that subtree is on the same side of `from`.
+    if (bitAt(from, agreed)) found = later;
+    while (found?.branch) found = found.branch.left;
+    if (!found) return undefined;
+    if (!found.key || !found.value) throw leftOut();
+    return { key: found.key, value: found.value };
+  }
 }
 
 /** Returns every key with a prefix. It throws if the proof leaves out a part of the state where one could be. */
@@ -44,21 +89,22 @@ export function provenKeys(root: string, proof: Uint8Array, prefix: Uint8Array):
   // All keys in that subtree agree for the length of the prefix, so one without it speaks for the rest.
   if (leaves.some(({ key }) => key && !bytesToHex(key).startsWith(bytesToHex(prefix)))) return [];
   return leaves.map(({ key }) => {
-    if (!key) throw new Error("the proof leaves out an entry that was asked for");
+    if (!key) throw leftOut();
     return key;
   });
 }
 
+/** Each byte has 16 positions: one that says that it is there, its own eight bits, and seven zeros. */
+function bitAt(key: Uint8Array, at: number): number {
+  const byte = key[at >> 4];
+  return byte === undefined ? 0 : ((0x8000 | (byte << 7)) >> (15 - (at & 15))) & 1;
+}
+
 /** Follows a key down through the branches that are before a position. */
 function descend(tree: Subtree, key: Uint8Array, end: number): Subtree {
-  // Each byte has 16 positions: one that says that it is there, its own eight bits, and seven zeros.
-  const bitAt = (at: number) => {
-    const byte = key[at >> 4];
-    return byte === undefined ? 0 : ((0x8000 | (byte << 7)) >> (15 - (at & 15))) & 1;
-  };
   let reached = tree;
   while (reached.branch && reached.branch.at < end) {
-    reached = bitAt(reached.branch.at) ? reached.branch.right : reached.branch.left;
+    reached = bitAt(key, reached.branch.at) ? reached.branch.right : reached.branch.left;
   }
   return reached;
 }

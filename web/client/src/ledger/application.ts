@@ -14,6 +14,7 @@ import { latestHeader } from "../verify/latest.js";
 const mostEndorsements = 4;
 
 interface Queryable {
+  query<T>(name: string, request: unknown, options: Cancellable): Promise<T>;
   queryUnverified<T>(name: string, request: unknown, options: Cancellable): Promise<T>;
 }
 
@@ -31,6 +32,12 @@ export class Application {
   /** Makes an operation to sign. An ArgumentError names the field that is wrong, missing or unknown. */
   operation(name: string, values: unknown = {}): Operation {
     return describedOperation(this.description, name, values);
+  }
+
+  /** Is Ledger.query, which first checks the request as `operation` does. */
+  async query<T>(name: string, request: unknown = {}, options: Cancellable = {}): Promise<T> {
+    checkRequest(this.description, name, request);
+    return this.#ledger.query<T>(name, request, options);
   }
 
   /** Is Ledger.queryUnverified, which first checks the request as `operation` does. */

@@ -13,6 +13,7 @@ import { checkServes } from "../nodes/nodes.js";
 import { briefly, type Cancellable, untilAborted } from "../nodes/waiting.js";
 import type { Catalog, Entry } from "../standing/catalog.js";
 import { isOldMs, latestHeader } from "../verify/latest.js";
+import { type DatedAnswer, ModuleQueries } from "../verify/module.js";
 import { Application, fetchDescription } from "./application.js";
 import { type EventOptions, type EventPage, EventReader } from "./events.js";
 import { FormCheck } from "./forms.js";
@@ -34,6 +35,7 @@ export class Ledger {
   readonly #source: Entry;
   readonly #catalog: Catalog;
   readonly #forms: FormCheck;
+  readonly #queries: ModuleQueries;
   /** The sends under way, by id. */
   readonly #sending: Map<string, Dispatch>;
   #openedBy: Origin["openedBy"];
@@ -44,6 +46,7 @@ export class Ledger {
     this.#catalog = catalog;
     this.#openedBy = openedBy;
     this.#forms = twin ? twin.#forms : new FormCheck(source);
+    this.#queries = twin ? twin.#queries : new ModuleQueries(source);
     this.#sending = twin ? twin.#sending : new Map();
   }
 
@@ -165,6 +168,15 @@ export class Ledger {
     return this.#source.nodes.ask((attempt) => checkServes(attempt, this.domain), signal);
   }
 
+  /**
+   * Runs a query of the ledger's module here, over a node's proof. So the answer is verified, and so is a QueryError.
+   * The first call fetches the module. For a native application it throws a RangeError.
+   */
+  async query<T>(name: string, request: unknown = {}, { signal }: Cancellable = {}): Promise<T> {
+    await this.#confirmName(signal);
+    return this.#answer(() => this.#queries.ask(name, stringifyExact(request), signal), signal);
+  }
+
   /** Runs an application's query, on one node's word. An honest node's answer is no older than any receipt so far. */
   async queryUnverified<T>(name: string, request: unknown = {}, { signal }: Cancellable = {}): Promise<T> {
     await this.#confirmName(signal);
@@ -179,6 +191,12 @@ export class Ledger {
         return answer;
       }, signal);
     };
+    return this.#answer(ask, signal);
+  }
+
+  /** Returns a query's value, from a block that has not been undone. */
+  async #answer<T>(ask: () => Promise<DatedAnswer>, signal?: AbortSignal): Promise<T> {
+    const { history } = this.#source;
     let answer = await this.#readLatest(ask, signal);
     // A follower may not have heard of the ledger's end, and answer from a later block.
     if (!isLeased(answer)) await this.#findEnd(signal);
