@@ -61,5 +61,5 @@ func (e *Engine) Awaits(validator string) bool { return e.standing.Awaits(e.heig
 
 // JudgeClock compares the node's clock with the validators'.
 func (e *Engine) JudgeClock() clockcheck.Verdict {
-	return e.env.Peers.Clocks().Judge(e.head.Settings.ClockAllowance.Std())
+	return e.env.Clocks().Judge(e.head.Settings.ClockAllowance.Std())
 }

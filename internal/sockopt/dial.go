@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -18,17 +19,32 @@ const (
 // Dial is dialer.DialContext, except that the dialer's Timeout is for each address, and begins once the name has
 // been looked up. A lookup that is cut short starts again at the same silent name server, and so never ends.
 func Dial(ctx context.Context, dialer *net.Dialer, network, address string) (net.Conn, error) {
+	conn, _, err := DialInTurn(ctx, dialer, network, address, 0)
+	return conn, err
+}
+
+// DialInTurn is Dial for a caller that has found so many of a name's addresses to connect and then stay silent, as
+// a frozen process does. Those come last. It also returns how many addresses there are.
+func DialInTurn(ctx context.Context, dialer *net.Dialer, network, address string, silent int) (_ net.Conn, addresses int, _ error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil || host == "" || net.ParseIP(host) != nil {
-		return dialer.DialContext(ctx, network, address)
+		conn, err := dialer.DialContext(ctx, network, address)
+		return conn, 1, err
 	}
 	lookup, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	found, err := cmp.Or(dialer.Resolver, net.DefaultResolver).LookupIPAddr(lookup, host)
 	if err != nil {
-		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
+		return nil, 0, &net.OpError{Op: "dial", Net: network, Err: err}
 	}
-	return dialAny(ctx, dialer, network, alternate(found), port)
+	found = inTurn(alternate(found), silent)
+	conn, err := dialAny(ctx, dialer, network, found, port)
+	return conn, len(found), err
+}
+
+func inTurn(addresses []net.IPAddr, passed int) []net.IPAddr {
+	first := passed % max(len(addresses), 1)
+	return slices.Concat(addresses[first:], addresses[:first])
 }
 
 // alternate takes the two families in turn, since a host often has no route for one of them.

@@ -59,3 +59,10 @@ func TestNeitherASlowLookupNorASilentAddressUsesUpTheTimeToConnect(t *testing.T)
 	require.NoError(t, err)
 	require.NoError(t, conn.Close())
 }
+
+func TestAnAddressThatConnectsAndStaysSilentGivesWayToTheNext(t *testing.T) {
+	primary, standby := net.IPAddr{IP: net.IPv4(127, 0, 0, 1)}, net.IPAddr{IP: net.IPv4(127, 0, 0, 2)}
+	for silent, want := range [][]net.IPAddr{{primary, standby}, {standby, primary}, {primary, standby}} {
+		require.Equal(t, want, inTurn([]net.IPAddr{primary, standby}, silent))
+	}
+}

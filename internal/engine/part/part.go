@@ -11,12 +11,14 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/clockcheck"
 	"harbor/internal/engine/job"
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/trace"
 	"harbor/internal/ledger"
+	"harbor/internal/p2p/peer"
 )
 
 // A Clock tells the time, on any goroutine.
@@ -42,6 +44,14 @@ type Env struct {
 	Log        *slog.Logger
 	// Fail stops the node for good.
 	Fail func(error)
+
+	clocks struct {
+		clockcheck.Survey
+		offset time.Duration
+		// It was taken at that uptime, and at that time by the node's own clock.
+		at   time.Duration
+		wall chain.Time
+	}
 }
 
 // Charge takes a cost from a peer's budget.
@@ -67,7 +77,19 @@ func (e *Env) Serve(p *peerset.Peer, answer func() (bytes int)) {
 // AgreedTime is the median of the validators' clocks. Blocks are due and stamped by it, so a wrong clock
 // delays nobody. They are still judged by the node's own, on which safety rests.
 func (e *Env) AgreedTime() chain.Time {
-	return chain.TimeOf(e.Now().Std().Add(e.Peers.Clocks().Offset()))
+	e.Clocks()
+	return chain.TimeOf(e.Now().Std().Add(e.clocks.offset))
+}
+
+// Clocks returns what the links know of the validators' clocks. A survey visits every link, so it is kept for as
+// long as the links themselves may take to notice a change, unless this node's own clock is set.
+func (e *Env) Clocks() clockcheck.Survey {
+	c, now, wall := &e.clocks, e.Uptime(), e.Now()
+	if age := now - c.at; age >= peer.ClockLag || (wall.Since(c.wall).Std()-age).Abs() > peer.ClockStep {
+		c.Survey, c.at, c.wall = e.Peers.Clocks(), now, wall
+		c.offset = c.Offset()
+	}
+	return c.Survey
 }
 
 // TimeAfter is the time that a block after head would bear, if this node made it now by its own clock.

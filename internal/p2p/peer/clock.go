@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// clockStep is more than rounding moves a wall clock against the monotonic one, so it has been set.
-	clockStep = 20 * time.Millisecond
+	// ClockStep is more than rounding moves a wall clock against the monotonic one, so it has been set.
+	ClockStep = 20 * time.Millisecond
+	// ClockLag is how long it may take to learn that a peer's clock has been set: a sweep at each end.
+	ClockLag = 2 * sweepEvery
 	// driftShare allows for two clocks drifting apart by one part in so many.
 	driftShare = 10_000
 	// A clock that differs by over differsFrom may be on its way back, so it is read every rereadSweeps.
@@ -32,7 +34,7 @@ type reading struct {
 
 // step is how far this process's clock has been set since, or how long its machine has slept.
 func (r *reading) step(now chain.Time) time.Duration {
-	if step := now.Std().Sub(r.wall.Std()) - time.Since(r.at); step.Abs() > clockStep {
+	if step := now.Std().Sub(r.wall.Std()) - time.Since(r.at); step.Abs() > ClockStep {
 		return step
 	}
 	return 0
@@ -56,10 +58,17 @@ func (r *reading) next(ours, theirs chain.Time, roundTrip time.Duration) *readin
 	return &reading{ClockGap: gap, wall: ours, at: time.Now()}
 }
 
-// doubtClock follows a peer's ping, which is how a peer whose clock has been set says so. One that only
-// returns our own ping starts nothing.
+// clockWasSet is the bit of a ping's number that asks for a ping in return. Under protocol 4 any ping may mean that.
+const clockWasSet = 1
+
+func (l *link) hasSetClock() bool {
+	r := l.clock.Load()
+	return r != nil && r.step(l.mesh.config.Clock()) != 0
+}
+
+// doubtClock follows a peer's word that its clock has been set. One that may only be returning our ping starts nothing.
 func (l *link) doubtClock() {
-	if r := l.clock.Load(); r != nil && !r.doubted && time.Since(r.at) > 2*l.mesh.timing.sweep {
+	if r := l.clock.Load(); r != nil && !r.doubted && (l.protocol != Protocol4 || time.Since(r.at) > 2*l.mesh.timing.sweep) {
 		l.clock.Store(&reading{r.ClockGap, r.wall, r.at, true})
 	}
 }
@@ -71,7 +80,7 @@ func (l *link) needsReading() bool {
 		return false
 	}
 	differs := r.Ahead.Abs() > differsFrom && time.Since(r.at) > rereadSweeps*l.mesh.timing.sweep
-	return (r.doubted || differs || r.step(l.mesh.config.Clock()) != 0) && !l.pulse.awaitsAnswer()
+	return (r.doubted || differs || l.hasSetClock()) && !l.pulse.awaitsAnswer()
 }
 
 // ClockGap compares the clock of id with this process's. It is known from a link's first pong.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"harbor/chain"
@@ -46,6 +47,8 @@ type target struct {
 	lastTry time.Time
 	backOff time.Duration
 	yields  int
+	// silences counts the handshakes in a row that have run out of time.
+	silences int
 }
 
 // Want replaces the processes to stay linked to. A target is served by any link, inbound too, with
@@ -108,7 +111,8 @@ func (m *Mesh) pursue(t *target) {
 			return
 		}
 		began := time.Now()
-		if err := m.dial(t); err != nil {
+		err := m.dial(t)
+		if err != nil {
 			m.log.report("peer not reached", err, "address", t.Address)
 		}
 		t.lastTry = time.Now()
@@ -117,7 +121,18 @@ func (m *Mesh) pursue(t *target) {
 		if t.lastTry.Sub(began) >= connectTimeout {
 			t.backOff = maxBackOff / 4
 		}
+		if errors.Is(err, syscall.ECONNREFUSED) && m.mayBeDialledBy(t) {
+			t.backOff = max(t.backOff, m.restWhileDown())
+		}
 	}
+}
+
+// restWhileDown is the back-off for a process that is not running. It will dial by itself when it starts, so all
+// who wait for it together need not try more often than one would at first.
+func (m *Mesh) restWhileDown() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return firstBackOff * time.Duration(len(m.targets))
 }
 
 // keepsPursuing reports whether t still lacks a link. If not, its goroutine must return at once.
@@ -146,7 +161,7 @@ func (m *Mesh) arrivalFrom(t *target) *arrival {
 func (m *Mesh) dial(t *target) error {
 	m.counters.dials.Add(1)
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: sockopt.SharePort}
-	conn, err := sockopt.Dial(t.ctx, &dialer, "tcp", t.Address)
+	conn, addresses, err := sockopt.DialInTurn(t.ctx, &dialer, "tcp", t.Address, t.silences)
 	if err != nil {
 		return err
 	}
@@ -163,9 +178,18 @@ func (m *Mesh) dial(t *target) error {
 
 	config := m.self.tls.Clone()
 	config.ServerName = knock{tagOf(m.self.id), keyTag(m.self.keys), insists}.serverName()
-	id, err := m.handshake(t.ctx, conn.(*net.TCPConn), config, t.Address)
+	// A name may also stand for a standby host, so at first none of its addresses gets the whole time.
+	patience := m.timing.handshake
+	if t.silences < addresses-1 {
+		patience = connectTimeout
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, patience)
+	defer cancel()
+	id, err := m.handshake(ctx, conn.(*net.TCPConn), config, t.Address)
 	if err == nil {
-		t.yields = 0
+		t.yields, t.silences = 0, 0
+	} else if ctx.Err() != nil {
+		t.silences++
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -123,7 +123,7 @@ func (l *link) send(lane lane, message []byte) {
 }
 
 func (l *link) ping() {
-	number := l.pulse.ask(time.Now())
+	number := l.pulse.ask(time.Now(), l.hasSetClock())
 	l.post(func(o *outbox) bool {
 		o.pushControl(kindPing, number)
 		return true
@@ -209,7 +209,9 @@ func (l *link) receiveAll(handler Handler) error {
 		switch {
 		case f.kind == kindPing:
 			l.pong(f.number)
-			l.doubtClock()
+			if f.number&clockWasSet != 0 || l.protocol == Protocol4 {
+				l.doubtClock()
+			}
 		case f.kind == kindPong:
 			if roundTrip, isTrue := l.pulse.answer(f.number, time.Now()); isTrue {
 				l.clock.Store(l.clock.Load().next(l.mesh.config.Clock(), f.clock, roundTrip))

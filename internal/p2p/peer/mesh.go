@@ -44,6 +44,8 @@ type Config struct {
 	Handler    Handler
 	// ForProtocol4, if set, gives what a link of that protocol carries in place of a message, or nil for nothing.
 	ForProtocol4 func(message []byte) []byte
+	// IsAtWork, if set, reports whether the holder of a key has just shown itself alive in another way. It must not wait.
+	IsAtWork func(chain.PublicKey) bool
 	// Clock is the wall clock that is compared with the peers'. Nil is the system's.
 	Clock func() chain.Time
 	// Log may be nil.
@@ -90,7 +92,9 @@ type timing struct {
 	ping      time.Duration // what a ping or a pong is charged, which allows 10 a second
 }
 
-var defaultTiming = timing{sweep: 2 * time.Second, handshake: 10 * time.Second, shun: 5 * time.Second, ping: 200 * time.Microsecond}
+const sweepEvery = 2 * time.Second
+
+var defaultTiming = timing{sweep: sweepEvery, handshake: 10 * time.Second, shun: 5 * time.Second, ping: 200 * time.Microsecond}
 
 // Start draws an ID and begins to listen. Call Know at once: until then every peer is a stranger.
 func Start(config Config) (*Mesh, error) { return start(config, defaultTiming) }

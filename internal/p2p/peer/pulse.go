@@ -20,8 +20,9 @@ const (
 	// try, so after a longer cut a new connection gets through seconds before the old one would.
 	cutSweeps = 2
 	// restSweeps is the mean gap between routine pings, which find a dead link that nobody uses and
-	// keep the round trip current.
+	// keep the round trip current. With over fewLinks the gap grows, so that a process pings no more in all.
 	restSweeps = 60
+	fewLinks   = 30
 	// roundTripSamples is how many of the latest round trips the estimate is the least of.
 	roundTripSamples = 4
 )
@@ -54,8 +55,8 @@ func (p *pulse) hear() {
 	p.expects.Store(false)
 }
 
-// sweep reports whether to ping the peer now, or to give it up.
-func (p *pulse) sweep() (ping, dead bool) {
+// sweep reports whether to ping the peer now, or to give it up. The process has so many links.
+func (p *pulse) sweep(links int) (ping, dead bool) {
 	p.rest--
 	heard := p.heard.Swap(false)
 	if heard || p.handling.Load() {
@@ -75,18 +76,24 @@ func (p *pulse) sweep() (ping, dead bool) {
 	if p.unanswered < patienceSweeps && p.rest > 0 {
 		return false, false
 	}
-	// The first samples are taken while a whole machine starts, so better ones follow soon.
-	p.restAtMost = min(max(4*p.restAtMost, 2), restSweeps)
+	// The first samples are taken while a whole machine starts, so better ones follow soon, unless none could matter.
+	longest := restSweeps * max(links, fewLinks) / fewLinks
+	if p.restAtMost = min(max(4*p.restAtMost, 2), longest); p.roundTrip() < Nearby/2 {
+		p.restAtMost = longest
+	}
 	p.silent, p.rest = 1, p.restAtMost/2+rand.N(p.restAtMost)+1
 	return true, false
 }
 
 // ask returns the number for a new ping. It is random so that a peer cannot look nearer than it is
 // by answering early.
-func (p *pulse) ask(now time.Time) uint16 {
+func (p *pulse) ask(now time.Time, hasSetClock bool) uint16 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.pingedAt, p.number = now, uint16(rand.Uint32())
+	p.pingedAt, p.number = now, uint16(rand.Uint32())&^clockWasSet
+	if hasSetClock {
+		p.number |= clockWasSet
+	}
 	return p.number
 }
 
@@ -146,6 +153,25 @@ func (l *link) isCut() bool {
 	return l.pulse.cut > cutSweeps
 }
 
+// excuse spares a peer the ping that follows an unanswered message, if its machine has that and the process is known to run.
+// Most votes get no answer, so among many validators those pings would outnumber all other messages.
+func (l *link) excuse() {
+	m := l.mesh
+	if !l.pulse.expects.Load() || m.config.IsAtWork == nil {
+		return
+	}
+	for _, key := range l.keys {
+		m.mu.Lock()
+		isOnlyHolder := len(m.roster.byKey[key]) == 1
+		m.mu.Unlock()
+		// It must have been at work for a sweep after the message, or it may have frozen just then.
+		if isOnlyHolder && l.pulse.unanswered > 0 && m.config.IsAtWork(key) && !isStalled(l.socket.raw) {
+			l.pulse.expects.Store(false)
+			l.pulse.unanswered = 0
+		}
+	}
+}
+
 // sweepAll is the one timer that a mesh with all its links up has.
 func (m *Mesh) sweepAll() {
 	var links []*link
@@ -156,7 +182,10 @@ func (m *Mesh) sweepAll() {
 		links = slices.AppendSeq(links[:0], maps.Values(m.roster.links))
 		m.mu.Unlock()
 		for _, l := range links {
-			if ping, dead := l.pulse.sweep(); dead || l.isCut() {
+			if len(links) > fewLinks {
+				l.excuse()
+			}
+			if ping, dead := l.pulse.sweep(len(links)); dead || l.isCut() {
 				l.end(errSilent)
 			} else if ping || l.needsReading() {
 				l.ping()

@@ -5,18 +5,21 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
 )
 
 // rested returns a pulse whose first pings, which come sooner, have been answered.
 func rested() *pulse {
 	p := new(pulse)
+	p.record(80 * time.Millisecond)
 	for pings := 0; pings < roundTripSamples; {
-		if ping, _ := p.sweep(); ping {
+		if ping, _ := p.sweep(1); ping {
 			pings++
 			p.hear()
 		}
 	}
-	p.sweep()
+	p.sweep(1)
 	return p
 }
 
@@ -24,7 +27,7 @@ func rested() *pulse {
 func untilDead(p *pulse) (elapsed time.Duration, pings int) {
 	for {
 		elapsed += defaultTiming.sweep
-		ping, dead := p.sweep()
+		ping, dead := p.sweep(1)
 		if dead {
 			return elapsed, pings
 		}
@@ -53,7 +56,7 @@ func TestConversationNeedsNoPings(t *testing.T) {
 	for range restSweeps/2 - 2 {
 		p.hear()
 		p.expectAnswer()
-		ping, dead := p.sweep()
+		ping, dead := p.sweep(1)
 		require.False(t, ping || dead)
 	}
 }
@@ -62,12 +65,43 @@ func TestRoundTripIsTheLeastOfTheLatestTrueAnswers(t *testing.T) {
 	var p pulse
 	now := time.Now()
 	p.record(30 * time.Millisecond)
-	number := p.ask(now)
+	number := p.ask(now, false)
 	p.answer(number+1, now.Add(time.Millisecond))
 	p.answer(number, now.Add(time.Millisecond))
 	for range roundTripSamples {
 		require.Equal(t, 30*time.Millisecond, p.roundTrip())
-		p.answer(p.ask(now), now.Add(80*time.Millisecond))
+		p.answer(p.ask(now, false), now.Add(80*time.Millisecond))
 	}
 	require.Equal(t, 80*time.Millisecond, p.roundTrip())
+}
+
+func TestRoutinePingsDoNotGrowWithTheSet(t *testing.T) {
+	const links, sweeps = 256, 100_000
+	p, pings := rested(), 0
+	for range sweeps {
+		if ping, _ := p.sweep(links); ping {
+			pings++
+			p.hear()
+		}
+	}
+	require.Less(t, pings*links, sweeps, "fewer than one a sweep, on all links together")
+}
+
+func TestOnlyAPeerThatIsKnownToBeAtWorkIsSparedItsPing(t *testing.T) {
+	busy, absent := newNode(t), newNode(t)
+	n := newNode(t, sweepingEvery(time.Hour), func(c *Config, _ *timing) {
+		c.IsAtWork = func(key chain.PublicKey) bool { return key == busy.key }
+	})
+	n.want(busy, absent)
+	for other, isSpared := range map[*node]bool{busy: true, absent: false} {
+		awaitLink(n, other)
+		// A copy of the link hears none of the peer's own pings.
+		l := &link{mesh: n.Mesh, keys: []chain.PublicKey{other.key}, socket: n.link(other.ID()).socket}
+		l.pulse.expectAnswer()
+		l.pulse.unanswered = 1
+		await(t, "the link is judged", func() bool {
+			l.excuse()
+			return l.pulse.expects.Load() != isSpared
+		})
+	}
 }
