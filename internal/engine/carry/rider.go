@@ -201,7 +201,7 @@ func (r *Rider) OnBrought(p *peerset.Peer, word *wire.Brought, now time.Duration
 	s := &r.search
 	c, last, isDoubted := r.carrierOf(p), r.Toward(s.leader), r.isDoubted(p)
 	isFirst := s.via == nil
-	boards, isNewCut := c == nil, len(r.carriers) == 0 || s.wanted != nothing && r.Hears(s.leader)
+	boards, isNewCut := c == nil, (len(r.carriers) == 0 || s.wanted != nothing) && r.Hears(s.leader)
 	if signOf(word) <= max(s.relied(), s.trusted) || isDoubted && signOf(word) <= s.brought {
 		return false, nil
 	}

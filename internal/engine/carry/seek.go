@@ -25,6 +25,10 @@ func (r *Rider) Seek(expected Expected, alarm *pace.Alarm) []outbox.Letter {
 	if s.isUnheard || alarm.Now >= s.checkAt {
 		s.isUnheard, s.checkAt = r.Peers.IsPathBroken(s.leader), alarm.Now+slack/2
 	}
+	if s.via != nil && r.Via() == nil && alarm.Now >= r.cutUntil {
+		// The leader's own link has caught up, so it was only slow.
+		return r.Alight()
+	}
 	wanted := r.overdue(expected, slack, alarm)
 	if s.isOverdue = wanted != nothing; s.isUnheard && s.via == nil {
 		wanted = max(wanted, aPart)
