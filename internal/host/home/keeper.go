@@ -1,6 +1,7 @@
 package home
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,6 +24,8 @@ type ProfileKeeper struct {
 
 	mu   sync.Mutex
 	last *client.Profile
+	// lastBytes is the file that last was read from, or nil.
+	lastBytes []byte
 }
 
 // Last returns the last profile that could be read, or nil.
@@ -68,6 +71,11 @@ func (k *ProfileKeeper) Check() {
 
 // read keeps the stored profile, or says what is wrong with it.
 func (k *ProfileKeeper) read() error {
+	// It is read every few seconds, and a large set takes milliseconds to decode.
+	before, err := os.ReadFile(k.Home.ProfilePath())
+	if err == nil && k.lastBytes != nil && bytes.Equal(before, k.lastBytes) {
+		return nil
+	}
 	profile, err := k.Home.Profile()
 	if err != nil {
 		return err
@@ -75,7 +83,10 @@ func (k *ProfileKeeper) read() error {
 	if k.last != nil && k.HasRun() && profile.Origin == k.last.Origin && contradicts(profile.Checkpoint, k.last.Checkpoint) {
 		return fmt.Errorf("its checkpoint has other validators for provider block %d than it had", profile.Checkpoint.ProviderHeight)
 	}
-	k.last = profile
+	k.last, k.lastBytes = profile, nil
+	if after, err := os.ReadFile(k.Home.ProfilePath()); err == nil && bytes.Equal(before, after) {
+		k.lastBytes = after
+	}
 	return nil
 }
 

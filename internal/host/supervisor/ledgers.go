@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -155,10 +156,23 @@ func (s *supervisor) askRules(from program, config *Config, genesis *chain.Genes
 	if reached <= chain.FirstRules && from.checkSigner() == nil {
 		return nil
 	}
-	if from.Build, err = askBuild(context.Background(), s.Home, config.ifNames(genesis), from.path); err != nil {
+	if isRunningProgram(from.path) {
+		from.Build = s.Build
+	} else if from.Build, err = askBuild(context.Background(), s.Home, config.ifNames(genesis), from.path); err != nil {
 		return err
 	}
 	return cmp.Or(from.checkRules(genesis.Name, reached), from.checkSigner())
+}
+
+// isRunningProgram reports whether a path leads to the very file that this process runs, which Linux lets nobody
+// change. To ask that file before and after a node's start would cost more than the start does.
+func isRunningProgram(path string) bool {
+	running, err := os.Stat("/proc/self/exe")
+	if err != nil {
+		return false
+	}
+	named, err := os.Stat(path)
+	return err == nil && os.SameFile(running, named)
 }
 
 // prepareStart refuses a start that would do harm, and writes what the node must find.
