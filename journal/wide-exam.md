@@ -38,3 +38,13 @@ took 1,371 ms, of which 498 went until the header had reached a quorum, 591 unti
 A node could serve its trace and profiles on a port of its own. That is 13 more listeners and tokens for a validator, and
 Go's HTTP handlers for profiles register themselves in every builder's program. The supervisor asks over the socket that it
 already has to each node. Open questions are a part of its one standing order, so a paused node builds up no queue.
+
+## Two questions for release 0.4
+
+One machine can run 150 validators of one loaded ledger, or 1,950 nearly idle nodes, but not 13 loaded ledgers. That takes about 230 busy cores. So only separate machines can answer these:
+
+1. Does every phase keep a p99 of 2 s, with 13 ledgers at 2,000 tx/s? Release 0.2.0 took 6.2 s as a one-way cut healed, where the simulator gave 1.4 s.
+   Congestion control, collected skips and a cap on TCP's back-off have come since.
+2. What does a quick ledger give on real links, beside twelve others that use the same cores?
+
+Small networks hide the storms that grow with the number of peers, so the smallest run that answers both has 150 machines of four cores.

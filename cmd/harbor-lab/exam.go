@@ -42,6 +42,8 @@ func newExamFlags(command *cobra.Command) *examFlags {
 	flags.StringVar(&f.hosts, "hosts", "", "a `file` with a line for each host: its region (A, B or C), its name, and \"load\" for one in each region")
 	flags.StringVar(&f.Placement, "placement", schedule.Near, "near, or far to have the largest validator in region C")
 	flags.IntVar(&f.Network.Consumers, "consumers", 1, "how many consumers run")
+	console.BlockGapFlag(command, &f.Network.BlockGap, "each consumer")
+	flags.IntVar(&f.Network.PlainConsumers, "plain-consumers", 0, "with --block-gap: how many of the last consumers make no quick blocks")
 	flags.IntVar(&f.Network.Accounts, "accounts", 100_000, "how many accounts are funded on every ledger")
 	flags.IntVar(&f.Network.Delegations, "delegations", 0, "how many delegations exist from the start")
 	flags.StringArrayVar(&f.settings, "set", nil, console.SettingsUsage)

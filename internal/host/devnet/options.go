@@ -31,6 +31,8 @@ type Options struct {
 	Settings chain.Settings `json:"settings"`
 	// BlockGap, unless it is zero, has the first consumers make quick blocks.
 	BlockGap chain.Duration `json:"block_gap,omitempty"`
+	// PlainConsumers is how many of the last of them keep one block to an interval all the same.
+	PlainConsumers int `json:"plain_consumers,omitempty"`
 }
 
 // DefaultOptions are those of `harbor devnet up`.
