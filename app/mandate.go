@@ -24,7 +24,19 @@ func HasKeychain(v *View, account chain.Address) bool {
 }
 
 // A Mandate is the right of some keys to act for an account in one transaction. It is zero unless that has a budget.
-type Mandate struct{ account, sessionKey chain.Address }
+type Mandate struct {
+	account, sessionKey chain.Address
+	// budget is what the session had left of the ledger's own currency.
+	budget uint64
+}
+
+// Limit returns how much of an account's funds the keys may spend.
+func (m *Mandate) Limit(funds uint64) uint64 {
+	if *m == (Mandate{}) {
+		return funds
+	}
+	return min(funds, m.budget)
+}
 
 // Authorize fails unless the keys that have signed for a party may act for it. charge is what the transaction pays before it runs.
 func Authorize(v *View, tx *chain.Tx, party chain.Party, charge uint64) (Mandate, error) {
@@ -51,7 +63,8 @@ func Authorize(v *View, tx *chain.Tx, party chain.Party, charge uint64) (Mandate
 	}
 	live := liveSessions(bank, account)
 	if i := sessionOf(live, keys[0]); i >= 0 {
-		return Mandate{account, keys[0]}, live[i].allows(tx, party, Budget{v.Currency(), charge})
+		currency := v.Currency()
+		return Mandate{account, keys[0], *live[i].left(currency)}, live[i].allows(tx, party, Budget{currency, charge})
 	}
 	return Mandate{}, short
 }

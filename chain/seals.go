@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ const (
 const (
 	Ed25519Work = 60
 	P256Work    = 100
+	// batchedWork is for one of Ed25519 among many.
+	batchedWork = 15
 )
 
 // A Party is an account that must consent to a transaction.
@@ -97,11 +100,26 @@ func (tx *Tx) Keys(party Party) (keys []Address) {
 	return keys
 }
 
+// Purse names whom a pool holds the transaction against. That is its FeePayer, but a key that signs for one alone has a purse
+// of its own. Otherwise a stolen session key could use up the account's share of every pool, and keep its revocation out.
+func (tx *Tx) Purse() Address {
+	purse, party := tx.Sender, AsSender
+	if tx.Payer != nil {
+		purse, party = *tx.Payer, AsPayer
+	}
+	if tx.Seals != nil && len(tx.Seals[party].List) == 1 {
+		subtle.XORBytes(purse[:], purse[:], tx.Seals[party].List[0].Key[1:])
+	}
+	return purse
+}
+
 // SealWork is what a block counts for checking the transaction's seals. Its bytes stand for a plain one's signature.
 func (tx *Tx) SealWork() (work uint64) {
 	for _, seal := range tx.allSeals {
-		if work += Ed25519Work; !seal.isEd25519() {
-			work += P256Work - Ed25519Work
+		if seal.isEd25519() {
+			work += batchedWork
+		} else {
+			work += P256Work
 		}
 	}
 	return work

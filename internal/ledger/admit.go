@@ -85,7 +85,8 @@ func (g *Gate) Admit(tx *chain.Tx) (pledge Pledge, err error) {
 }
 
 func (g *Gate) admit(tx *chain.Tx) (Pledge, error) {
-	if _, err := g.authority.judge(tx); err != nil {
+	granted, err := g.authority.judge(tx)
+	if err != nil {
 		return Pledge{}, err
 	}
 	watched := g.machine.rules.Watch.take()
@@ -105,13 +106,16 @@ func (g *Gate) admit(tx *chain.Tx) (Pledge, error) {
 			amount += step.Spends(g.view)
 		}
 	}
-	return g.pledge(tx.FeePayer(), charge, amount), nil
+	return g.pledge(tx, granted, charge, amount), nil
 }
 
 // pledge counts only the charge of a transaction that overspends. That one will fail, and must not hold up
 // its sender's others.
-func (g *Gate) pledge(sender chain.Address, charge, amount uint64) Pledge {
-	funds := g.fundsOf(sender)
+func (g *Gate) pledge(tx *chain.Tx, granted *mandates, charge, amount uint64) Pledge {
+	funds := g.fundsOf(tx.FeePayer())
+	if granted != nil {
+		funds = granted.ofFeePayer(tx).Limit(funds)
+	}
 	if amount > funds {
 		amount = charge
 	}
@@ -121,7 +125,8 @@ func (g *Gate) pledge(sender chain.Address, charge, amount uint64) Pledge {
 // Renew brings up to date the pledge of a transaction that an earlier gate admitted, and reports whether
 // its keys still count and its fee can still be paid.
 func (g *Gate) Renew(tx *chain.Tx, pledge *Pledge) bool {
-	if _, err := g.authority.judge(tx); err != nil {
+	granted, err := g.authority.judge(tx)
+	if err != nil {
 		return false
 	}
 	charge := g.Head.chargeFor(tx)
@@ -132,7 +137,7 @@ func (g *Gate) Renew(tx *chain.Tx, pledge *Pledge) bool {
 		*pledge = Pledge{}
 		return true
 	}
-	*pledge = g.pledge(tx.FeePayer(), charge, max(pledge.Amount, charge))
+	*pledge = g.pledge(tx, granted, charge, max(pledge.Amount, charge))
 	if charge > pledge.Balance && g.machine.waives(g.view, tx) {
 		*pledge = waivedPledge
 		return charge <= tx.MaxFee

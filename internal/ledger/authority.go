@@ -40,12 +40,12 @@ func (a authority) judge(tx *chain.Tx) (*mandates, error) {
 	return found, nil
 }
 
-// pay takes a fee or a price from the budget of whoever bears it.
-func (m *mandates) pay(c *app.Context, tx *chain.Tx, amount uint64) error {
+// ofFeePayer returns the mandate of whoever bears the fee.
+func (m *mandates) ofFeePayer(tx *chain.Tx) *app.Mandate {
 	if tx.Payer != nil {
-		return m[chain.AsPayer].Pay(c, amount)
+		return &m[chain.AsPayer]
 	}
-	return m[chain.AsSender].Pay(c, amount)
+	return &m[chain.AsSender]
 }
 
 // useMandates does what stands whether or not the transaction succeeds.
@@ -54,7 +54,7 @@ func (x *execution) useMandates(tx decodedTx, charge uint64) {
 		return
 	}
 	// The judge has seen the budget, so this cannot fail.
-	_ = tx.mandates.pay(x.role.Context, tx.Tx, charge)
+	_ = tx.mandates.ofFeePayer(tx.Tx).Pay(x.role.Context, charge)
 	app.UseProposal(x.role.Context, tx.Tx)
 	x.used.Work += tx.SealWork()
 }
@@ -70,7 +70,7 @@ func (x *execution) settle(tx decodedTx, growth int64, events []chain.Event) err
 		err = x.chargeGrowth(tx, growth)
 	}
 	if err == nil {
-		err = tx.mandates.pay(x.role.Context, tx.Tx, x.charged-before)
+		err = tx.mandates.ofFeePayer(tx.Tx).Pay(x.role.Context, x.charged-before)
 	}
 	if err != nil {
 		x.charged = before

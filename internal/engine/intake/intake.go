@@ -83,10 +83,10 @@ func New(config Config) *Pools {
 // Use takes the ledger each time that it has a new head.
 func (in *Pools) Use(machine *ledger.Machine) { in.machine, in.head = machine, machine.Head() }
 
-// SenderOf says against whom a client's transaction counts. That is its payer if it has one, since its sender then needs no account.
+// SenderOf says against whom a client's transaction counts.
 func SenderOf(tx *chain.Tx) mempool.Owner {
-	if tx.Payer != nil {
-		return chain.AccountSigner(*tx.Payer).Key
+	if tx.Seals != nil {
+		return chain.AccountSigner(tx.Purse()).Key
 	}
 	return tx.Signer.Key
 }

@@ -26,5 +26,5 @@ func (p pledges) add(sender chain.Address, next ledger.Pledge) {
 }
 
 func (p pledges) cover(e *Entry) bool {
-	return e.Pledge.Amount == 0 || covers(p[e.FeePayer()], e.Pledge)
+	return e.Pledge.Amount == 0 || covers(p[e.Purse()], e.Pledge)
 }

@@ -227,7 +227,7 @@ func (p *Pool) Add(e *Entry, final Ledger) error {
 		}
 	}
 	if err == nil {
-		p.pledges.add(e.FeePayer(), e.Pledge)
+		p.pledges.add(e.Purse(), e.Pledge)
 	}
 	return err
 }
@@ -282,7 +282,7 @@ func (p *Pool) keeps(e *Entry, final Ledger, stands func(*Entry) bool) bool {
 	if err != nil || e.Guard.Expiry <= final.Time || !stands(e) || e.place != 0 && !isReady || !p.pledges.cover(e) {
 		return false
 	}
-	if p.pledges.add(e.FeePayer(), e.Pledge); e.place == 0 && isReady {
+	if p.pledges.add(e.Purse(), e.Pledge); e.place == 0 && isReady {
 		p.unpark(e)
 	}
 	return true

@@ -88,7 +88,7 @@ func (s Sieve) admit(c *Candidate, pool *mempool.Pool, tab *mempool.Tab) (err er
 	case c.Tx.Guard.Expiry < s.Soonest:
 		return ErrTooLate
 	default:
-		return tab.Pledge(c.Tx.FeePayer(), c.Pledge)
+		return tab.Pledge(c.Tx.Purse(), c.Pledge)
 	}
 }
 

@@ -44,7 +44,7 @@ const serving =
     answer(
       call === "GetStatus"
         ? toBinary(GetStatusResponseSchema, create(GetStatusResponseSchema, { network, ledgerId }))
-        : toBinary(QueryResponseSchema, create(QueryResponseSchema, { answerJson })),
+        : toBinary(QueryResponseSchema, create(QueryResponseSchema, { answerJson, leaseEndMs: 2n ** 47n })),
     );
 const saying =
   (progress: MessageInitShape<typeof ProgressSchema>, otherwise = serving(1)): Conduct =>
