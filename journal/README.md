@@ -103,6 +103,8 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [fresh-proof](fresh-proof.md) | A node that has been out of touch is current again only by evidence that cannot be old |
 | [proof-of-standing](proof-of-standing.md) | A client's nonce proves which block is the newest, with no clock |
 | [clients-on-standing](clients-on-standing.md) | Which calls of the Go client wait for that proof |
+| [accounts-with-several-keys](accounts-with-several-keys.md) | Shared accounts, proposals, sessions, passkeys and a payer, in one change of the format |
+| [previews](previews.md) | Where a dry run runs, and signing with keys that live elsewhere |
 | [answers-about-blocks-given-up](answers-about-blocks-given-up.md) | The status `void`, and why every answer to a query carries its lease |
 | [typescript-on-standing](typescript-on-standing.md) | The same in TypeScript, whose readers of stored records are generated from the Go types |
 | [leaving-an-entry-node](leaving-an-entry-node.md) | A client stays with a node while its heartbeats say that it is alive and current |

@@ -1,0 +1,83 @@
+# Accounts with several keys, and a payer
+
+## The problem
+
+An account was one Ed25519 key for ever. A trial of three applications (by a model) had to write four schemes of authorization: a treasury, a passkey, a session and a swap. None of them covered stake, or funds on another ledger.
+And a player who had moved a stablecoin to a game could neither spend it nor send it back, for want of the game's coin.
+
+## The format
+
+| Option | Verdict |
+| --- | --- |
+| A second type of body | Every reader of transactions would need both |
+| The signing keys in the body | The id would cover them. There is no nonce, so officers A and B, and then B and C, would pay twice |
+| **The same body, with the account in the key's place** | Chosen. Payer and proposal are added fields. Keys and signatures follow the body, outside the id |
+
+That wastes 12 bytes of padding. In return there is still one `TxBody`, and a plain transaction keeps its bytes. A payment takes 141 bytes plain, 179 in a session, 212 with P-256, 277 with two keys and 297 with a payer.
+
+Since the id does not cover the signatures, anybody could add one to raise a transaction's price. So the ledger refuses a stranger's signature even beside a quorum's.
+The payer signs a digest of its own. Otherwise an officer who agreed to pay a fee would also have approved the payment.
+
+Checking signatures still needs no state, and those of Ed25519 stay in the batches. A block counts 15 units of work for each, and 100 for one of P-256.
+A keychain names keys by their addresses, so nobody has to exchange public keys.
+
+## Whose is an address on another ledger?
+
+| Option | Verdict |
+| --- | --- |
+| The address is the hash of the first keychain, which controls it wherever nothing else is recorded | No transfer is ever lost. But replaced keys control the account on every new ledger, for ever |
+| The same, but the first keys must open it on each ledger | The same flaw, one step later |
+| The home sends each change to every ledger | One change would do. But a faulty home could then take the account's stake on the provider |
+| **The home invites once, and each ledger then keeps its own keychain** | Chosen. The price is that a key is replaced on each ledger |
+
+A shared address has a mark and names its home, so any ledger can refuse funds for one that has no keys there. The invitation is an ordinary transfer to oneself, with the keychain's hash as its memo.
+So no message was added, and the provider's queues did not change. The bank refuses such a memo for any other keys, or a session that may send funds could name itself.
+
+A key's own account can also get a keychain, since an operator's stake cannot move to a new address. There the first key does keep the other ledgers, and the manual says so.
+
+## Officers who are hours apart
+
+| Option | Verdict |
+| --- | --- |
+| Transactions that live longer | Every ledger would remember ids for as long, and proving an expiry would take hours of blocks |
+| A file that is signed for an agreed two minutes | It works, and stays for machines without a network. If one officer is late, all start again |
+| The last approval runs the stored operations | Operations would run inside another's transaction. The audit, the index and the hints all read a transaction's own operations and sender |
+| **Stored approvals count toward an ordinary transaction** | Chosen. It names the proposal and uses it up |
+
+The proposal is used up even if the transaction fails, or one officer could have the treasury charged again and again. For the same reason each earlier officer pays for its own approval.
+
+## Sessions
+
+A budget is enforced on the transaction's events, since no balance changes without one. So it needed no change to the bank, and holds for a builder's operations and for modules.
+The fee counts too, or a stolen session key could burn the whole balance. The budget is a total, and does not renew each day.
+
+The first version let a stolen session key block its own revocation. A pool reserves funds for each waiting transaction, by account. The thief could park a payment of the whole balance behind a transaction that never came,
+for nothing, and the owner's was then refused. Now a key that signs alone has its own share of a pool, and a session reserves no more than its budget. Several keys of one account can together reserve more than it holds, which costs only wasted checks.
+
+## A payer
+
+The study proposed standing policies, with an escrowed budget and a test of who is eligible. Without a co-signature, fresh accounts drain such a budget. With one, the policy can be any code on the payer's server, and a session limits what that server can lose.
+So only the co-signature was built. A payer's fee credit pays first, as for any fee. That lets credit pay for another account's transaction, which it could not before.
+
+## Measurements
+
+These are single runs on a busy machine (AMD EPYC), with four validators and the sender on four cores. Each sent 2,000 payments a second for 10 s, from 100 accounts. They are no benchmark of 150 validators.
+
+| Signed by | p99 wait |
+| --- | --- |
+| The account's own key | 1.014 s |
+| A session key | 1.018 s |
+| Two of three | 1.016 s |
+| P-256, without WebAuthn's wrapping | 1.038 s |
+| The sender and a payer | 1.018 s |
+
+Then 60,000 of all five kinds were sent while one validator, and later all four, were killed and restarted. Each payment of a treasury was signed by two different quorums, and sent through two nodes. Exactly 60,000 were paid, and the audit passed.
+
+`BenchmarkBlock` of plain payments gives the same state and results as before. It allocates 33 more bytes for each, of 905. In nine runs in turn on that machine, its median was 5.8 µs before and 6.0 µs after, but runs of one build ranged from 4.1 to 6.3.
+Once any key's own account on a ledger has a keychain, every plain payment there takes one more look at the state. That was not timed.
+
+## What is left
+
+- The block log packs only plain transactions. A block that holds any other is stored unpacked, and so takes more disk. Packages `blockstore` and `fields` therefore still know the plain layout.
+- The reads that authorize a transaction do not count toward a large state's limit on keys. The work of its signatures bounds them.
+- The simulator, the witness and the load generator send only plain transactions.
