@@ -24,12 +24,25 @@ type Legacy struct {
 	waiting []verify.Candidate
 }
 
-// Beat returns the node's sign of life for a shared signer.
-func (e *Engine) Beat() shift.Beat {
+// Beat returns the node's sign of life for a shared signer, which holds some keys.
+func (e *Engine) Beat(own []chain.PublicKey) shift.Beat {
 	return shift.Beat{
 		Height: e.head.Height, ProviderHeight: e.head.NextProviderHeight, Lonely: e.isLonely(),
-		InTouch: !e.stopped() && e.standing.InTouch(), Signing: !e.stopped() && e.seat.IsSigning(e.height),
+		InTouch: !e.stopped() && e.standing.InTouch() && e.reachesBeyond(own), Signing: !e.stopped() && e.seat.IsSigning(e.height),
 	}
+}
+
+// reachesBeyond is false for a follower whose only validator is its own, unless that one needs no other.
+func (e *Engine) reachesBeyond(own []chain.PublicKey) bool {
+	h := e.height
+	return h.Self >= 0 || slices.ContainsFunc(e.env.Peers.All(), func(p *peerset.Peer) bool {
+		if p.Seat < 0 {
+			return false
+		}
+		set := e.env.Peers.Members()
+		member := set.Members()[p.Seat]
+		return !slices.Contains(own, member.Key) || set.IsQuorum(member.Power)
+	})
 }
 
 // isLonely is false for a validator that needs no other.

@@ -50,7 +50,7 @@ func (l *lineage) beat(ctx context.Context, signer SharedSigner) {
 		n, beat := l.newest.Load(), new(shift.Beat)
 		if n.isStarted.Load() {
 			// An engine that hangs holds the beat up, as it should.
-			n.with(func(e *engine.Engine) { *beat = e.Beat() })
+			n.with(func(e *engine.Engine) { *beat = e.Beat(l.answer.Load().Keys) })
 			// A retired ledger has no quorum to be in touch with.
 			beat.InTouch = beat.InTouch || n.isRetired() && n.isRunning() && n.isReadable()
 		}

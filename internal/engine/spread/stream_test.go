@@ -22,18 +22,37 @@ type sink struct{ peerset.Network }
 func (sink) Queued(peer.ID) int              { return 0 }
 func (sink) RoundTrip(peer.ID) time.Duration { return 0 }
 
-func TestAStreamIsStillServedAfterItsLeaderHasLeftTheSet(t *testing.T) {
-	var members []chain.Validator
-	for i := range 3 {
+// seating returns so many validators, and what makes the first few of them the set.
+func seating(t *testing.T, count int) (members []chain.Validator, _ *peerset.Set, seat func(int)) {
+	for i := range count {
 		name := ledgertest.Validator(i)
 		members = append(members, chain.Validator{Name: name, Power: 1, Key: ledgertest.SigningKey(name).Public()})
 	}
 	peers := peerset.New(sink{}, 0)
-	seat := func(count int) {
+	return members, peers, func(count int) {
 		set, err := chain.NewSet(members[:count])
 		require.NoError(t, err)
 		peers.Seat(set, 0)
 	}
+}
+
+func TestAPartThatIsSignedAfterItsHelperHasLeftTheSetGoesToTheOthers(t *testing.T) {
+	_, peers, seat := seating(t, 5)
+	seat(5)
+	var signed func(chain.Signature)
+	s := New(Config{
+		Peers: peers, Pace: pace.New(), Work: new(trace.Work), Sending: func(int) time.Duration { return 0 },
+		Sign: func(_ []byte, then func(chain.Signature)) { signed = then },
+	}, chain.Position{}, 0)
+	var sent []outbox.Letter
+	require.NoError(t, s.Deal(make([]byte, 64<<10), peerset.Helpers{Seats: []int{1, 2, 3, 4}}, Early, 0, func(letters []outbox.Letter) { sent = letters }))
+	seat(4)
+	signed(chain.Signature{})
+	require.Len(t, sent, 3)
+}
+
+func TestAStreamIsStillServedAfterItsLeaderHasLeftTheSet(t *testing.T) {
+	members, peers, seat := seating(t, 3)
 	seat(3)
 	asker, leader := peers.Add(peer.ID{1}, []chain.PublicKey{members[1].Key}, 0), peers.Add(peer.ID{2}, []chain.PublicKey{members[2].Key}, 0)
 	s := New(Config{Peers: peers, Pace: pace.New(), Work: new(trace.Work)}, chain.Position{}, leader.Seat)

@@ -26,7 +26,7 @@ type connectionKey struct{}
 func (s *server) admitting(handle func(http.ResponseWriter, *http.Request, caller) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		id, isProven := remotesigner.PeerOf(r.TLS)
-		c := caller{id: id, name: s.config.Load().nameOf(id), address: r.RemoteAddr}
+		c := caller{id: id, name: s.nameOf(id), address: r.RemoteAddr}
 		if !isProven || c.name == "" && id != s.id {
 			s.refused.note(unknownHost, c, "")
 			http.Error(w, fmt.Sprintf("it does not know this host; on the signer, run `harbor signer allow NAME %v`", id), http.StatusForbidden)
@@ -37,6 +37,14 @@ func (s *server) admitting(handle func(http.ResponseWriter, *http.Request, calle
 			http.Error(w, err.Error(), http.StatusConflict)
 		}
 	}
+}
+
+// nameOf reads the file again before it gives up, since a host may call as soon as it has been allowed.
+func (s *server) nameOf(id chain.PublicKey) string {
+	if s.config.Load().nameOf(id) == "" {
+		s.reload()
+	}
+	return s.config.Load().nameOf(id)
 }
 
 // permit refuses a host a ledger that the operator has not allowed it, or allows it no longer.

@@ -50,6 +50,9 @@ type server struct {
 	ledgers *ledgers
 	metrics *metrics
 	refused *refusals
+	// reloading keeps an older file from replacing a newer one, and guards isDamaged.
+	reloading sync.Mutex
+	isDamaged bool
 	// sessions is held for reading by each connection that the HTTP server has given up.
 	sessions sync.RWMutex
 }
@@ -90,7 +93,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		s.Log.Info("the signer is running", "id", s.id, "listen", config.Listen, "hosts", len(config.Hosts))
 		_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // It does nothing outside systemd.
 		tasks.Go(func() error { s.keepRenewed(ctx); return nil })
-		s.keepReloading(ctx)
+		for sleep.For(ctx, reloadEvery) {
+			s.reload()
+		}
 	}
 	stop()
 	err = errors.Join(err, tasks.Wait())
@@ -145,17 +150,17 @@ func (s *server) keepRenewed(ctx context.Context) {
 	})
 }
 
-// keepReloading goes by the last sound configuration while the file is damaged.
-func (s *server) keepReloading(ctx context.Context) {
-	for wasSound := true; sleep.For(ctx, reloadEvery); {
-		config, err := LoadConfig(s.Home)
-		if err == nil {
-			s.config.Store(config)
-		} else if wasSound {
-			s.Log.Error("the configuration cannot be used, so the hosts stay as they were", "cause", err)
-		}
-		wasSound = err == nil
+// reload goes by the last sound configuration while the file is damaged.
+func (s *server) reload() {
+	s.reloading.Lock()
+	defer s.reloading.Unlock()
+	config, err := LoadConfig(s.Home)
+	if err == nil {
+		s.config.Store(config)
+	} else if !s.isDamaged {
+		s.Log.Error("the configuration cannot be used, so the hosts stay as they were", "cause", err)
 	}
+	s.isDamaged = err != nil
 }
 
 // Dial returns a client of the signer that runs in a home, on this machine. It may only ask for the status.

@@ -85,7 +85,6 @@ func newHost(t *testing.T, address remotesigner.Address) (*remotesigner.Client, 
 func (v *vault) allow(name string, ledgers ...string) *remotesigner.Client {
 	client, id := newHost(v.t, v.address)
 	require.NoError(v.t, signerhost.EditConfig(v.Home, func(c *signerhost.Config) { c.Hosts[name] = signerhost.Host{ID: id, Ledgers: ledgers} }))
-	eventually(v.t, func() bool { _, err := client.Status(v.t.Context()); return err == nil })
 	return client
 }
 

@@ -141,7 +141,7 @@ func (l *signerLine) beat() {
 	if w.after(shift.BeatEvery+w.upTo(time.Millisecond), l.beat); p.isAwake() {
 		p.call(func() {
 			before := l.unanswered
-			if answer := must(l.Call(&shift.Call{Shift: p.shift, Beat: new(p.engine.Beat())})); l.unanswered == before && answer.Shift != p.shift {
+			if answer := must(l.Call(&shift.Call{Shift: p.shift, Beat: new(p.engine.Beat(p.publicKeys()))})); l.unanswered == before && answer.Shift != p.shift {
 				p.engine.EndShift()
 			} else if p.shift != 0 && l.place == nil && w.now >= l.givesUpAt {
 				p.engine.EndShift()

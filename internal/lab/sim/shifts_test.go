@@ -86,6 +86,19 @@ func TestAStandbyVotesWithinFiveSecondsAndThePrimaryGetsItsShiftBack(t *testing.
 	}
 }
 
+func TestAStandbyKeepsItsShiftWhileThePrimaryReachesNobodyElse(t *testing.T) {
+	s := newStandbyScript(t, 6)
+	r := s.validators[0].nodes[0].remote
+	mend := s.leaveWithStandby(r.primary)
+	s.await("the standby is on shift", func() bool { return !r.standby.process.standsBy() })
+	onShift := r.standby.process
+	s.pass(time.Minute)
+	require.True(t, r.standby.process == onShift)
+	require.InDelta(t, s.provider().height(), r.primary.saved, 1, "the primary follows through its standby")
+	mend()
+	s.awaitPrimaries()
+}
+
 func TestAStandbySignsTheBlockThatEndsAHalt(t *testing.T) {
 	for name, strike := range hostFailures {
 		t.Run(name, func(t *testing.T) {
@@ -107,6 +120,33 @@ func TestAStandbySignsTheBlockThatEndsAHalt(t *testing.T) {
 			require.True(t, c.blocks[last+1].Certificate.Has(0))
 			require.Greater(t, r.standby.votedAt, r.primary.votedAt)
 		})
+	}
+}
+
+// The signers keep the lock, but only the hosts that have been replaced have its block.
+func TestAStandbyGetsTheLockedBlockFromAHostThatOnlyFollows(t *testing.T) {
+	for seed := range uint64(8) {
+		s := newStandbyScript(t, seed)
+		c := s.provider()
+		s.grow(c, 2)
+		last := c.height()
+		isStandby := func(n *node) bool { return n == n.remote.standby }
+		lift := s.mesh.sieves.add(func(from, to *node, m *wire.Message) bool {
+			return isStandby(from) != isStandby(to) || m.Vote != nil && m.Vote.Vote.Kind == chain.KindCommit
+		})
+		for _, v := range s.validators {
+			s.await("it has locked", func() bool {
+				lock := v.nodes[0].signer.Status().Lock
+				return lock != nil && lock.Height > last
+			})
+		}
+		for _, v := range s.validators {
+			v.nodes[0].cutFromSigner()
+		}
+		s.pass(5 * time.Second)
+		require.Equal(t, last, c.height())
+		lift()
+		s.grow(c, 3)
 	}
 }
 
@@ -182,6 +222,7 @@ func TestPlantedBadShiftsAreCaught(t *testing.T) {
 		{"a replaced host is still served", "internal/signer/shift/roster.go", "\t\tr.holder.Shift = 0\n", ""},
 		{"no H3", "internal/signer/shift/shift.go", "_, err := s.Do(nil)", "var err error"},
 		{"blocks from the standby count as health", "internal/engine/shift.go", "Lonely: e.isLonely()", "Lonely: false"},
+		{"a link to its standby puts a primary in touch", "internal/engine/shift.go", " && e.reachesBeyond(own)", ""},
 		{"transactions end with a shift", "internal/engine/intake/legacy.go", "len(waiting) == 0", "true"},
 	}
 	for _, b := range bugs {
