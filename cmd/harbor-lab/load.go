@@ -41,6 +41,7 @@ func (l lab) loadCommand() *cobra.Command {
 	flags.Float64Var(&f.rate, "rate", 100, "transactions a second on each ledger, over all shares")
 	flags.StringToStringVar(&f.rates, "rate-of", nil, "another rate for one ledger, as `name=rate`")
 	flags.TextVar(&f.Transfers, "transfers", f.Transfers, "the `percentage` of transactions that send funds to another loaded ledger")
+	flags.StringVar(&f.Signers, "signers", "", "sign by session, two-keys or passkey, from 1,000 accounts that first get those keys")
 	flags.BoolVar(&f.Uniform, "uniform", false, "draw every account equally often, and not by Zipf's law")
 	flags.TextVar(&f.NewPayees, "new-payees", f.NewPayees, "the `percentage` of payments that open a new account")
 	flags.DurationVar(&f.Duration, "duration", f.Duration, "how long to send for")

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,8 @@ type Config struct {
 	// Transfers is the share of each ledger's transactions that send funds to another target.
 	Transfers chain.Fraction
 	Seed      uint64
+	// Signers is empty, BySession, ByTwoKeys or ByPasskey.
+	Signers string
 	// Start is the first planned send time. If it is zero, that is at once.
 	Start    time.Time
 	Duration time.Duration
@@ -68,6 +71,8 @@ func (c *Config) Check() error {
 		return errors.New("the duration must be above zero, as in --duration 60s")
 	case c.Shares < 1 || c.Share < 0 || c.Share >= c.Shares:
 		return fmt.Errorf("share %d of %d does not exist; count shares from 0", c.Share, c.Shares)
+	case !slices.Contains([]string{"", BySession, ByTwoKeys, ByPasskey}, c.Signers):
+		return fmt.Errorf("the signers are %s, %s or %s", BySession, ByTwoKeys, ByPasskey)
 	case c.Lifetime <= 0 || c.Lifetime >= chain.MaxTxLifetime.Std():
 		return fmt.Errorf("the lifetime must be above zero and under %v", chain.MaxTxLifetime)
 	case !c.Start.IsZero() && time.Since(c.Start) > 0:
@@ -86,6 +91,8 @@ type Run struct {
 	config  Config
 	drivers []*driver
 	summary figures.Summary
+	// keyrings is nil unless the configuration has Signers.
+	keyrings map[chain.Address]keyring
 	// end is the end of the plan in Unix nanoseconds. Stop brings it forward.
 	end atomic.Int64
 	// staked is the newest provider block in which the load changed a validator's power.
@@ -108,13 +115,18 @@ const (
 
 // Start begins a load. The caller must call Wait. Ending ctx abandons what is in flight.
 func Start(ctx context.Context, config Config) (*Run, error) {
-	if err := config.Check(); err != nil {
+	var keyrings map[chain.Address]keyring
+	err := config.Check()
+	if err == nil && config.Signers != "" {
+		keyrings, err = config.enrol(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if config.Start.IsZero() {
 		config.Start = time.Now().Add(headStart)
 	}
-	r := &Run{config: config, started: make(chan struct{}), summary: figures.Summary{
+	r := &Run{config: config, keyrings: keyrings, started: make(chan struct{}), summary: figures.Summary{
 		Seed: config.Seed, Merged: 1, Shares: uint64(config.Shares), Start: chain.TimeOf(config.Start),
 	}}
 	r.end.Store(config.Start.Add(config.Duration).UnixNano())

@@ -85,7 +85,7 @@ func (d *driver) sign(l lane, signed chan<- *flight) {
 			}
 			act = next(choices)
 		}
-		tx, err := chain.SignTx(domain.Network, act.sender.Key, chain.TxBody{
+		tx, err := d.run.signAs(act.sender, domain, chain.TxBody{
 			Ledger: domain.Ledger, MaxFee: d.target.Terms.Fee, Operations: []chain.Operation{act.operation},
 			Guard: chain.Guard{Expiry: chain.TimeOf(planned.Add(config.Lifetime)), Salt: rng.Uint32()},
 		})
