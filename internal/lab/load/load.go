@@ -73,6 +73,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("share %d of %d does not exist; count shares from 0", c.Share, c.Shares)
 	case !slices.Contains([]string{"", BySession, ByTwoKeys, ByPasskey}, c.Signers):
 		return fmt.Errorf("the signers are %s, %s or %s", BySession, ByTwoKeys, ByPasskey)
+	case c.Signers == BySession && c.Transfers > 0:
+		return errors.New("the sessions have no budget for other ledgers' currencies, so they send no transfers")
 	case c.Lifetime <= 0 || c.Lifetime >= chain.MaxTxLifetime.Std():
 		return fmt.Errorf("the lifetime must be above zero and under %v", chain.MaxTxLifetime)
 	case !c.Start.IsZero() && time.Since(c.Start) > 0:

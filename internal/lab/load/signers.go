@@ -60,7 +60,7 @@ func (k keyring) enrolment(ledger chain.LedgerID, operations []string) []chain.O
 
 // sessionOperations are all that the mixes send.
 var sessionOperations = []string{
-	"pay", "harbor-send", "mint", "give", "sell", "buy", "cancel", "burn", "deposit", "withdraw", "borrow", "repay", "delegate", "undelegate", "redelegate", "claim",
+	"pay", "harbor-send", "mint", "give", "sell", "buy", "cancel", "burn", "deposit", "withdraw", "borrow", "repay", "liquidate", "delegate", "undelegate", "redelegate",
 }
 
 // enrol gives this share of each target's accounts their further keys, and returns those of all shares.
