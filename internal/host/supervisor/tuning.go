@@ -36,7 +36,7 @@ func environment(threads int) []string {
 	defaults := []string{
 		"GOMAXPROCS=" + strconv.Itoa(threads),
 		// Most of a node's heap is its state, which is not garbage, so doubling it would be waste. See keepHeadroom.
-		"GOGC=25",
+		"GOGC=15",
 	}
 	// Of two values for one variable, a process is given the later.
 	return append(defaults, os.Environ()...)
