@@ -84,8 +84,11 @@ func (d *download) keep(chunk *wire.Chunk) {
 	record := codec.Append(make([]byte, sizeBytes), chunk)
 	binary.BigEndian.PutUint32(record, uint32(len(record)-sizeBytes))
 	err := disk.Extend(d.file, record, d.size)
-	if d.size += int64(len(record)); err == nil {
+	if d.size += int64(len(record)); err == nil && d.pages == nil {
 		err = d.file.Sync()
+	} else if err == nil {
+		// A large state has too many chunks to wait for each.
+		err = disk.StartFlush(d.file)
 	}
 	d.abandonOn(err)
 }

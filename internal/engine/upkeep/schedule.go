@@ -42,13 +42,13 @@ func isRareSnapshotDue(height, newest uint64, slot uint8, stateBytes, fixedStep 
 	return (height+offset)/period > (newest+offset)/period
 }
 
-// fetchedPerTurn is how much of a state, as a Room counts it, a link of 50 Mbit/s carries in a turn of one second.
-const fetchedPerTurn = 16 << 20
+// fetchedPerTurn is how much of a state, as a Room counts it, a link of 200 Mbit/s carries in a turn of one second.
+const fetchedPerTurn = 64 << 20
 
 // isOfferDue reports whether peers are to be offered the checkpoint that ends a turn. The period doubles with the state, so
-// that a download can finish within one.
+// that a download takes only a few.
 func isOfferDue(turn uint64, slot uint8, stateBytes, fixedPeriod uint64) bool {
-	period := cmp.Or(fixedPeriod, quietBlocks)
+	period := cmp.Or(fixedPeriod, quietBlocks/2)
 	for period*fetchedPerTurn < stateBytes {
 		period *= 2
 	}

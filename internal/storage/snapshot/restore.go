@@ -3,6 +3,9 @@ package snapshot
 import (
 	"bytes"
 	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"harbor/chain"
 	"harbor/internal/storage/state"
@@ -15,9 +18,10 @@ import (
 type Restore struct {
 	root     chain.Hash
 	manifest *manifest
-	// The first built chunks are in sink. Later ones wait in early for those before them.
+	// The first built chunks are in sink, but for the last few, which are ready. Later ones wait in early for those before them.
 	sink  Sink
 	built int
+	ready [][]byte
 	early map[int][]byte
 	tree  *state.Tree
 }
@@ -62,18 +66,36 @@ func (r *Restore) Add(index int, chunk []byte) error {
 	if len(chunk) > MaxChunkBytes {
 		return fmt.Errorf("chunk %d has %d bytes, over the limit of %d", index, len(chunk), MaxChunkBytes)
 	}
-	if err := r.manifest.span(index).Verify(r.root, chunk); err != nil {
+	// Checking a chunk takes as long as storing one, so earlier ones are stored meanwhile.
+	var check errgroup.Group
+	check.Go(func() error { return r.manifest.span(index).Verify(r.root, chunk) })
+	stored := r.store(min(len(r.ready)-1, mostReady))
+	if err := check.Wait(); err != nil {
 		return fmt.Errorf("chunk %d is refused: %w", index, err)
 	}
-	if index > r.built {
+	if stored != nil {
+		return stored
+	}
+	if index >= r.built {
 		r.early[index] = bytes.Clone(chunk)
 	}
-	for held := index == r.built; held; chunk, held = r.early[r.built] {
-		if err := r.sink.AddSpan(r.manifest.span(r.built), chunk); err != nil {
+	for next, held := r.early[r.built]; held; next, held = r.early[r.built] {
+		delete(r.early, r.built)
+		r.ready, r.built = append(r.ready, next), r.built+1
+	}
+	return nil
+}
+
+// mostReady evens out chunks that come in bursts.
+const mostReady = 16
+
+// store hands ready chunks to the sink until so many are left.
+func (r *Restore) store(left int) error {
+	for len(r.ready) > max(left, 0) {
+		if err := r.sink.AddSpan(r.manifest.span(r.built-len(r.ready)), r.ready[0]); err != nil {
 			return fmt.Errorf("the trusted root is not that of a state: %w", err)
 		}
-		delete(r.early, r.built)
-		r.built++
+		r.ready = slices.Delete(r.ready, 0, 1)
 	}
 	return nil
 }
@@ -83,7 +105,7 @@ func (r *Restore) Tree() (tree *state.Tree, err error) {
 	if r.built < r.Chunks() {
 		return nil, fmt.Errorf("%d of the snapshot's %d chunks are missing", r.Left(), r.Chunks())
 	}
-	if r.tree == nil {
+	if err = r.store(0); err == nil && r.tree == nil {
 		r.tree, err = confirm(r.sink, r.root)
 	}
 	return r.tree, err
