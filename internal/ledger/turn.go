@@ -95,11 +95,14 @@ func (x *execution) beginInTurn(leader, moves int) error {
 	return x.beginFull(x.body.Attendance)
 }
 
+// ErrNoQuickBlocks is for a block without attendance on a ledger whose terms allow none.
+var ErrNoQuickBlocks = errors.New("every block but the first records its parent's attendance")
+
 // beginQuick checks that a block without attendance may follow the head.
 func (x *execution) beginQuick(leader, moves int) error {
 	switch head := x.head; {
 	case head.MostQuickBlocks() == 0:
-		return errors.New("every block but the first records its parent's attendance")
+		return ErrNoQuickBlocks
 	case head.Height-head.LastFull().Height >= head.MostQuickBlocks():
 		return fmt.Errorf("a turn has at most %d quick blocks", head.MostQuickBlocks())
 	case leader != head.Schedule(0).Leader(0):
