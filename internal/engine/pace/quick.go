@@ -11,9 +11,13 @@ type quick struct {
 	// spans holds how long the newest took here, over a few leaders' turns, and cycle is their median.
 	spans        []time.Duration
 	least, cycle time.Duration
+	spanAt       time.Duration
 }
 
-const keptSpans = 31
+const (
+	spansPerTurn = 8
+	keptSpans    = 5*spansPerTurn - 1
+)
 
 // SetGap takes the least time between the ledger's blocks, or 0 if it makes no quick ones.
 func (p *Pace) SetGap(gap time.Duration) { p.gap = gap }
@@ -30,11 +34,10 @@ func (p *Pace) BlocksPerTurn() uint64 {
 }
 
 // ObserveSpan takes a block of a quick ledger that was saved so long after this node had both its proposal and its parent.
-// One that was alone in its turn counts as several, so that a ledger which has given up quick blocks soon tries again.
-func (p *Pace) ObserveSpan(span time.Duration, wasAlone bool) {
-	if p.spans = append(p.spans, span); wasAlone {
-		p.spans = append(p.spans, span, span, span)
-	}
+// It counts for the time since the last. Slow blocks are few, and would otherwise take many turns to move the median.
+func (p *Pace) ObserveSpan(span, now time.Duration) {
+	weight := min(max(int(spansPerTurn*(now-p.spanAt)/p.Period()), 1), spansPerTurn)
+	p.spans, p.spanAt = append(p.spans, slices.Repeat([]time.Duration{span}, weight)...), now
 	p.spans = p.spans[max(len(p.spans)-keptSpans, 0):]
 	sorted := slices.Sorted(slices.Values(p.spans))
 	p.least, p.cycle = sorted[0], sorted[len(sorted)/2]
