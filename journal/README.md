@@ -19,6 +19,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [wrong-clocks](wrong-clocks.md) | A node calls its clock wrong only on the word of over a third of the power |
 | [short-blocks](short-blocks.md) | What shortened the waits at intervals under a second, and what failed to |
 | [quick-blocks](quick-blocks.md) | The rules for building on undecided blocks. They are modelled, and not built |
+| [turns](turns.md) | Quick blocks as built: a leader keeps its second and sends blocks ahead, but nobody votes early |
 
 ### The signer, and lost disks
 
