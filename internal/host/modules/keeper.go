@@ -40,8 +40,8 @@ type Keeper struct {
 	// Changed is rung when the provider's Summary may have changed.
 	Changed sleep.Bell
 
-	// sound has the modules whose files have been checked since the keeper started.
-	sound map[chain.Hash]bool
+	// sound has the time of each file that the keeper has checked, which spares it hashing them all at every look.
+	sound map[chain.Hash]time.Time
 	// trying lets one stranger's module be compiled at a time, and guards refused.
 	trying  sync.Mutex
 	refused map[trial]error
@@ -67,7 +67,7 @@ func Summary(v *app.View, set *chain.Set) (text []byte) {
 
 // Run works until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
-	k.sound = map[chain.Hash]bool{}
+	k.sound = map[chain.Hash]time.Time{}
 	var again <-chan time.Time
 	for retry := firstRetry; ; {
 		select {
@@ -152,8 +152,9 @@ func (k *Keeper) look(ctx context.Context) error {
 	var failures []error
 	// Blocks may soon wait for the newest ledgers' modules, and none waits for the copies of old versions.
 	for _, l := range slices.Backward(listed) {
-		if module, found := l.Module(); found && l.State != provider.StateLaunching || places.Has(module.Hash) {
-			mayRun[module.Hash] = true
+		// A node that restarts replays from its last snapshot, which may be from before the last upgrade.
+		for _, module := range l.Modules[:min(len(l.Modules), 2)] {
+			mayRun[module.Hash] = places.Has(module.Hash)
 		}
 		if l.Proposal != nil {
 			mayRun[l.Proposal.Hash] = true
@@ -163,13 +164,24 @@ func (k *Keeper) look(ctx context.Context) error {
 		}
 	}
 	for hash, place := range places {
-		if place.Approved && !k.sound[hash] {
-			_, err := k.source(c, nil).Keep(ctx, hash)
-			k.sound[hash], failures = err == nil, append(failures, err)
+		if place.Approved {
+			failures = append(failures, k.keep(ctx, c, hash))
 		}
 	}
 	return errors.Join(errors.Join(failures...), k.Shelf.SweepWaiting(listedAt, places.Has),
 		k.Shelf.SweepCompiled(listedAt, func(hash chain.Hash) bool { return mayRun[hash] }))
+}
+
+// keep sees to it that the shelf has a sound copy of an approved module.
+func (k *Keeper) keep(ctx context.Context, c *client.Client, hash chain.Hash) error {
+	if written := k.Shelf.KeptSince(hash); !written.IsZero() && written.Equal(k.sound[hash]) {
+		return nil
+	}
+	_, err := k.source(c, nil).Keep(ctx, hash)
+	if err == nil {
+		k.sound[hash] = k.Shelf.KeptSince(hash)
+	}
+	return err
 }
 
 // prepare gets ready for a ledger's launch or upgrade.

@@ -40,9 +40,9 @@ func ConfinedLoader(h home.Home, own shelf.Shelf, log *slog.Logger) Load {
 		return fetch(ctx, h, hash)
 	}}
 	return func(ctx context.Context, hash chain.Hash) (*app.Application, error) {
-		// What cannot be swept is only litter.
-		isNeeded := func(other chain.Hash) bool { return other == hash }
-		_, _ = own.SweepWaiting(time.Now(), isNeeded), own.SweepCompiled(time.Now(), isNeeded)
+		// A replay may need a recent version again. What cannot be swept is only litter.
+		old, isNeeded := time.Now().Add(-24*time.Hour), func(other chain.Hash) bool { return other == hash }
+		_, _ = own.SweepWaiting(old, isNeeded), own.SweepCompiled(old, isNeeded)
 		if shared.AwaitCompiled(ctx, hash) {
 			if application, err := load(ctx, shared, hash, log); err == nil {
 				return application, nil

@@ -83,6 +83,15 @@ func (s Shelf) Keep(hash chain.Hash) error {
 	return errors.Join(err, disk.SyncDir(string(s)))
 }
 
+// KeptSince returns when a permanent module's file was written, or the zero time if there is none.
+func (s Shelf) KeptSince(hash chain.Hash) time.Time {
+	info, err := os.Stat(s.keptPath(hash))
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
+
 // SweepWaiting deletes the waiting modules that are not wanted. It spares those that have come since the caller
 // listed what it wants.
 func (s Shelf) SweepWaiting(listedAt time.Time, isWanted func(chain.Hash) bool) error {

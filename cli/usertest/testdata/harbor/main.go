@@ -59,5 +59,9 @@ func main() {
 	if _, err := os.Stat(filepath.Join(os.Getenv(home.Variable), "small-first-states")); err == nil {
 		firststate.MaxBytes = 64 << 10
 	}
+	// A test of modules needs users who lack the application.
+	if _, err := os.Stat(filepath.Join(os.Getenv(home.Variable), "plain-harbor")); err == nil {
+		cli.Main()
+	}
 	cli.Main(&app.Application{Name: "tally", Version: 2, Operations: []app.AnyOperation{add, reset, hang, paint}, Queries: []app.AnyQuery{show, digits}})
 }

@@ -1,0 +1,158 @@
+package usertest
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/host/confine"
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/supervisor"
+)
+
+// plainHome is a new user's home, with some of the devnet's keys. There the program holds no application of a builder's.
+func (sh shell) plainHome(keys ...string) shell {
+	user := sh.joinedHome()
+	require.NoError(sh, os.WriteFile(user.home.Path("plain-harbor"), nil, 0o600))
+	for _, key := range keys {
+		user.run("keys import "+key, sh.home.Path("keys", key+".key"))
+	}
+	return user
+}
+
+// total returns the verified answer of a ledger of tally.
+func (sh shell) total(ledger string) any {
+	sh.Helper()
+	answer := sh.json("query total --ledger " + ledger)
+	require.Equal(sh, true, answer["verified"])
+	return answer["answer"]
+}
+
+// awaitTotal waits until one node proves a total.
+func (sh shell) awaitTotal(url, ledger string, want float64) {
+	sh.await("the node at "+url+" has the total", func() bool {
+		out, _, err := sh.try("--json query total --ledger " + ledger + " --node " + url)
+		return err == nil && sh.parse(out)["answer"] == want
+	})
+}
+
+func (sh shell) awaitVersion(ledger string, version float64) {
+	sh.await(ledger+" has its new version", func() bool {
+		out, _, err := sh.try("--json app show --ledger " + ledger)
+		return err == nil && sh.parse(out)["version"] == version
+	})
+}
+
+func (sh shell) nodeOf(validator, ledger string) supervisor.Node {
+	nodes, err := devnet.Control(sh.home, validator).Nodes(sh.Context())
+	require.NoError(sh, err)
+	for _, node := range nodes {
+		if node.Ledger == ledger {
+			return node
+		}
+	}
+	return supervisor.Node{}
+}
+
+// awaitConfined goes by the limit on memory, which is the part of confinement that shows from outside.
+func (sh shell) awaitConfined(validator, ledger string) {
+	sh.await("the node of "+ledger+" is confined", func() bool {
+		limits, _ := os.ReadFile(fmt.Sprintf("/proc/%d/limits", sh.nodeOf(validator, ledger).PID))
+		return confine.Check() != nil || regexp.MustCompile(`Max data size +4294967296`).Match(limits)
+	})
+}
+
+// startFollower returns the URL of a follower that runs every block of a ledger.
+func (sh shell) startFollower(ledger string) (url string, stop func()) {
+	follower := sh.command("--json node run --index --ledger " + ledger)
+	out, err := follower.StdoutPipe()
+	require.NoError(sh, err)
+	require.NoError(sh, follower.Start())
+	started, err := bufio.NewReader(out).ReadString('\n')
+	require.NoError(sh, err)
+	return sh.parse(started)["api"].(string), func() {
+		require.NoError(sh, follower.Process.Signal(os.Interrupt))
+		require.NoError(sh, follower.Wait())
+	}
+}
+
+func TestALedgerOfModulesLivesOnWithoutItsBuilder(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 0 --set block_interval=200ms --set trust_period=20s --set maturity_period=1s --set unbonding_period=1h")
+	third, fourth := filepath.Join(t.TempDir(), "3.wasm"), filepath.Join(t.TempDir(), "4.wasm")
+	oldest := sh.json("app build testdata/tally/v3 -o", third)["sha256"].(string)
+	newest := sh.json("app build testdata/tally/v4 -o", fourth)["sha256"].(string)
+	studio, player := sh.plainHome("alice"), sh.plainHome("bob")
+
+	// A devnet's validators approve the launch, and its upgrades, by themselves.
+	const launch = "consumer launch game --from alice --fund bob=100 --fee 1 --wait 0 --module "
+	studio.run("keys import bob", sh.home.Path("keys", "bob.key"))
+	studio.refuse("the module is refused", launch+sh.file("no module"))
+	studio.run(launch+third, "--init", "@"+sh.file(`{"start": 1000}`))
+	sh.awaitRunning("game")
+	player.run("tx call add 1 --ledger game --from bob step", `{"by": 1}`)
+	require.Contains(t, player.refuse("failed", "tx call loop {} --ledger game --from bob"), "too_much_work")
+	require.Contains(t, player.refuse("failed", "tx call recurse 0 --ledger game --from bob"), "application_panic")
+	require.EqualValues(t, 1006, player.total("game"))
+	require.EqualValues(t, 97, player.balance("bob", "game"), "each fault has paid its fee")
+
+	// An upgrade, which one validator's node sleeps through. A native ledger moves to the same module.
+	sh.run("consumer launch old --app tally --from alice --fund bob=5")
+	player.run("tx call add 1 --ledger old --from bob")
+	sh.await("v3 runs the ledger", func() bool { return sh.nodeOf("v3", "game").API != "" })
+	require.NoError(t, devnet.Control(sh.home, "v3").Hold(t.Context(), "game"))
+	studio.run("consumer upgrade game --from alice --module", fourth)
+	vote := regexp.MustCompile("`harbor (.*)`").FindStringSubmatch(studio.run("consumer upgrade old --from alice --module", fourth))[1]
+	require.Contains(t, player.run("app verify testdata/tally/v4 --ledger old --proposal"), newest)
+	for _, gone := range []string{string(studio.home), third, fourth} {
+		require.NoError(t, os.RemoveAll(gone))
+	}
+	require.EqualValues(t, 2, sh.json("app show --ledger old")["version"], "only operators' own votes move a native ledger")
+	sh.vote(vote)
+	for ledger, want := range map[string]int{"game": 1010, "old": 6} {
+		sh.awaitVersion(ledger, 4)
+		player.run("tx call add 1 --from bob --ledger " + ledger)
+		require.EqualValues(t, want, player.total(ledger))
+		sh.awaitConfined("v1", ledger)
+	}
+	require.Equal(t, sh.json("keys show alice")["address"], player.json("query founder --ledger game")["answer"])
+	player.refuse("is the source of version 3", "app verify testdata/tally/v3 --ledger game")
+	require.NoError(t, devnet.Control(sh.home, "v3").Release(t.Context(), "game"))
+	player.awaitTotal(sh.nodeOf("v3", "game").API, "game", 1010)
+
+	// A new follower replays through both versions. One validator loses all that it had, and another's files rot.
+	url, stop := sh.plainHome().startFollower("game")
+	player.awaitTotal(url, "game", 1010)
+	stop()
+	sh.control(supervisor.Control.Hold)
+	wiped, rotten := devnet.ValidatorHome(sh.home, "v0"), devnet.ValidatorHome(sh.home, "v1")
+	for _, folder := range []string{supervisor.DefaultData, "modules"} {
+		require.NoError(t, os.RemoveAll(wiped.Path(folder)))
+	}
+	require.NoError(t, os.WriteFile(rotten.Path("modules", newest+".wasm"), []byte("rot"), 0o600))
+	sh.control(supervisor.Control.Release)
+	for _, validator := range []string{"v3", "v2", "v1", "v0"} {
+		player.awaitTotal(sh.nodeOf(validator, "game").API, "game", 1010)
+	}
+
+	// A takeover, by somebody who never had the module.
+	sh.retire("game")
+	sh.awaitEnd("game")
+	heir, state := sh.plainHome("carol"), filepath.Join(t.TempDir(), "state")
+	sh.await("the last state is exported", func() bool { return heir.json("consumer export game --out", state)["final"] == true })
+	heir.run("consumer launch heir --from carol --wait 0 --state", state)
+	sh.vote("consumer approve heir --takes-over game")
+	sh.awaitRunning("heir")
+	player.run("tx call add 1 --ledger heir --from bob")
+	require.EqualValues(t, 1014, player.total("heir"))
+	require.Equal(t, sh.json("keys show alice")["address"], sh.json("consumer show heir")["owner"], "a takeover does not change the owner")
+	sh.await("the wiped validator keeps the first version too", func() bool {
+		_, err := os.Stat(wiped.Path("modules", oldest+".wasm"))
+		return err == nil
+	})
+}
