@@ -48,3 +48,24 @@ One machine can run 150 validators of one loaded ledger, or 1,950 nearly idle no
 2. What does a quick ledger give on real links, beside twelve others that use the same cores?
 
 Small networks hide the storms that grow with the number of peers, so the smallest run that answers both has 150 machines of four cores.
+
+It ran once, at `c645e834`, on AMD EPYC (family 25) in the far placement. Each ledger had a million accounts, and Quill had `--block-gap 70ms`. The cuts were made outside the hosts.
+All 5,642,000 transactions were saved, and the three audits passed.
+
+| p99 in ms, while | Median ledger | Worst ledger | 0.2.0, worst ledger | Quill, with quick blocks |
+| --- | --- | --- | --- | --- |
+| All is calm | 1,287 | 1,303 | 1,287 | 655 |
+| The largest validator is cut off | 1,303 | 1,535 | 1,631 | 983 |
+| It returns | 1,287 | 1,615 | 1,303 | 1,615 |
+| 30% of the power is frozen | 1,767 | **3,775** | 1,807 | **3,775** |
+| It thaws | 1,439 | **2,255** | 1,415 | 1,631 |
+| Two regions lose each other | **2,031** | **2,623** | 3,135 | 1,415 |
+| That heals | 1,295 | 1,527 | 1,367 | 975 |
+| A region is not heard | 1,983 | **4,863** | 2,127 | 1,839 |
+| It is heard again | **2,255** | **4,223** | 6,175 | **2,015** |
+| The far region is cut off | 1,223 | 1,511 | 2,191 | 1,151 |
+| It returns | 1,255 | 1,271 | 1,695 | 627 |
+
+So the first answer is no: five of eleven phases miss 2 s. A freeze, its thaw and a one-way cut are worse than in 0.2.0. Their slowest blocks took two or three rounds, and lost
+about 2.5 s before any leader stamped them. The second answer is 347 ms at p50 and 655 ms at p99, against a goal of 300 and 450. Its slowest calm blocks waited 100 ms more for their last shard.
+A validator took 0.81 cores, against 0.78.

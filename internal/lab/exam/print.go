@@ -69,6 +69,9 @@ func (r *Report) describeWaits(w io.Writer) {
 			others, figures.Milliseconds(p.WorstSecondMs), fmt.Sprint(p.Saved, " / ", p.Sent), p.LongestGapMs, fmt.Sprintf("%.2f", p.BlocksPerSecond), p.Blocks.Final(stages.Everywhere), lag)
 	}
 	for _, p := range r.Phases {
+		if p.Quick != nil {
+			fmt.Fprintf(w, "In %s, the first quick ledger's users waited %s ms at p50 and %s ms at p99.\n", p.Name, figures.Milliseconds(p.Quick.P50Ms), figures.Milliseconds(p.Quick.P99Ms))
+		}
 		if back := slices.Sorted(maps.Values(p.Back)); len(back) > 0 {
 			fmt.Fprintf(w, "Region %s's users were back under 2 s after %s ms on the median ledger, and %s ms on the worst.\n",
 				p.Away, figures.Milliseconds(figures.Quantile(back, 0.5)), figures.Milliseconds(figures.Quantile(back, 1)))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"harbor/chain"
+	"harbor/internal/host/devnet"
 	"harbor/internal/lab/figures"
 	"harbor/internal/lab/schedule"
 	"harbor/internal/lab/stages"
@@ -66,6 +67,8 @@ type PhaseReport struct {
 	Regions map[string]Waits `json:"regions"`
 	// Others are the ledgers without a burst, in a phase that has one.
 	Others *Waits `json:"others,omitempty"`
+	// Quick has the waits on the first consumer, if that makes quick blocks.
+	Quick *QuickWaits `json:"quick,omitempty"`
 	// WorstSecondMs is the p99 of what was sent in one second on one ledger, where that is highest.
 	WorstSecondMs uint64 `json:"worst_second_p99_ms"`
 	// Sent counts the transactions that were planned for the phase, and Saved those of them that got a receipt.
@@ -80,6 +83,12 @@ type PhaseReport struct {
 	// Back has, for each ledger, the milliseconds from a region's return until its users' p99 is within
 	// 2 s in every later second. It is figures.Endless if that is not so by the end.
 	Back map[string]uint64 `json:"back_ms,omitempty"`
+}
+
+// QuickWaits are those of one ledger's users.
+type QuickWaits struct {
+	P50Ms uint64 `json:"p50_ms"`
+	P99Ms uint64 `json:"p99_ms"`
 }
 
 // A Report is a whole exam's figures.
@@ -175,6 +184,9 @@ func (p *Papers) markPhase(phase Phase) PhaseReport {
 	}
 	for i, ledger := range users.Ledgers {
 		report.Sent, report.Saved = report.Sent+ledger.Sent, report.Saved+ledger.Saved
+		if first, _ := devnet.Consumer(0); ledger.Name == first && p.exam.Network.BlockGap > 0 {
+			report.Quick = &QuickWaits{ledger.P50Ms, ledger.P99Ms}
+		}
 		for _, moment := range ledger.Timeline {
 			report.WorstSecondMs = max(report.WorstSecondMs, moment.P99Ms)
 		}
