@@ -130,6 +130,14 @@ func (p *Pen) awaits(wanted kind) bool {
 	return is(p.running) || slices.ContainsFunc(p.orders, is)
 }
 
+// IsUnderWay reports whether a vote has been asked for, and has not come back.
+func (p *Pen) IsUnderWay(statement chain.Statement) bool {
+	holds := func(o *order) bool {
+		return o != nil && slices.ContainsFunc(o.ballots, func(b ballot) bool { return b.Statement == statement })
+	}
+	return holds(p.running) || slices.ContainsFunc(p.orders, holds)
+}
+
 // Advance sends what has been asked for in this turn, unless an earlier request is under way.
 func (p *Pen) Advance() {
 	p.answers.advance()

@@ -90,7 +90,8 @@ func (r *Router) sendVotes(h *height.Height, p *peerset.Peer) {
 	}
 	for _, statement := range memory.Statements {
 		switch vote, flushed := h.Tally.Vote(statement, h.Self); {
-		case !flushed:
+		// A certificate may bring the same vote from a host that has taken over, before this one has flushed its block.
+		case !flushed || r.Seat.Pen.IsUnderWay(statement):
 		case statement.Kind == chain.KindPrepare && !r.Seat.Pen.Keeps(statement):
 			// A certificate has brought back a vote whose block went with the node's old data.
 		case statement.Kind == chain.KindProposal:
