@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -24,7 +23,7 @@ func NewHTTPClient() *http.Client {
 	return &http.Client{
 		Transport: &http.Transport{
 			Protocols:              &protocols,
-			DialContext:            dial,
+			DialContext:            sockopt.NewRotation(&net.Dialer{Timeout: 5 * time.Second, Control: sockopt.SharePort}).Dial,
 			TLSHandshakeTimeout:    5 * time.Second,
 			IdleConnTimeout:        time.Minute,
 			DisableCompression:     true,
@@ -34,10 +33,6 @@ func NewHTTPClient() *http.Client {
 		// A node is not trusted to send its clients to other hosts.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-}
-
-func dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return sockopt.Dial(ctx, &net.Dialer{Timeout: 5 * time.Second, Control: sockopt.SharePort}, network, address)
 }
 
 // Dial returns the unverified API of the node at a URL. It connects at the first call.

@@ -18,7 +18,9 @@ import (
 type Config struct {
 	// Session is nil for a follower, whose pen has no keys.
 	Session signer.Session
-	Shelf   *voted.Shelf
+	// IsRemote means that each call takes a round trip.
+	IsRemote bool
+	Shelf    *voted.Shelf
 	// Blocks and Checkpoint serve to lead a signer through changes of the set that it has not seen.
 	Blocks     *blockstore.Store
 	Checkpoint *light.Checkpoint
@@ -100,9 +102,14 @@ func (p *Pen) Answer(request *signer.Request, then func(*signer.Reply)) { p.answ
 
 // A line sends requests that store nothing, in order.
 type line struct {
-	config  *Config
-	waiting []question
-	busy    bool
+	config   *Config
+	waiting  []question
+	underWay []*batch
+}
+
+type batch struct {
+	questions []question
+	isBack    bool
 }
 
 type question struct {
@@ -120,24 +127,38 @@ func (l *line) ask(request *signer.Request, then func(*signer.Reply)) {
 	}
 }
 
+// mostOverlapping leaves a vote room on the connection.
+const mostOverlapping = 3
+
+// advance lets calls to a remote signer overlap, so that a proposal's seal does not wait for that of its last part.
 func (l *line) advance() {
-	if l.busy || len(l.waiting) == 0 {
-		return
+	for l.config.IsRemote && len(l.waiting) > 0 && len(l.underWay) < mostOverlapping-1 {
+		l.send(1)
 	}
+	if len(l.waiting) > 0 && (len(l.underWay) == 0 || l.config.IsRemote && len(l.underWay) < mostOverlapping) {
+		l.send(len(l.waiting))
+	}
+}
+
+func (l *line) send(count int) {
 	var err error
-	batch := l.waiting
-	l.busy, l.waiting = true, nil
+	b := &batch{questions: l.waiting[:count]}
+	l.waiting, l.underWay = slices.Clone(l.waiting[count:]), append(l.underWay, b)
 	l.config.Background(func() {
-		for i := 0; i < len(batch) && err == nil; i++ {
-			batch[i].reply, err = l.config.Session.Do(batch[i].request)
+		for i := 0; i < count && err == nil; i++ {
+			b.questions[i].reply, err = l.config.Session.Do(b.questions[i].request)
 		}
 	}, func() {
-		if l.busy = false; err != nil {
+		if b.isBack = err == nil; err != nil {
 			l.config.Fail(err)
 			return
 		}
-		for _, each := range slices.DeleteFunc(batch, func(q question) bool { return q.reply.Refusal != nil }) {
-			each.then(each.reply)
+		for len(l.underWay) > 0 && l.underWay[0].isBack {
+			oldest := l.underWay[0]
+			l.underWay = l.underWay[1:]
+			for _, each := range slices.DeleteFunc(oldest.questions, func(q question) bool { return q.reply.Refusal != nil }) {
+				each.then(each.reply)
+			}
 		}
 	})
 }
