@@ -2,8 +2,10 @@ package budget
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +31,8 @@ const (
 // the host that has lately used least goes first, and within it the connection that has.
 type Throttle struct {
 	cores float64
+	// turnstile lets one caller at a time wait behind the process's other goroutines.
+	turnstile *Queue
 
 	mu sync.Mutex
 	// left is the time that may be used now, as of filledAt. It is negative after work that was dear.
@@ -51,7 +55,7 @@ type waiter struct {
 
 // NewThrottle returns a throttle to so many cores.
 func NewThrottle(cores float64) *Throttle {
-	return &Throttle{cores: cores, callers: map[*Caller]time.Duration{}, hosts: map[netip.Addr]time.Duration{}}
+	return &Throttle{cores: cores, turnstile: NewQueue(1), callers: map[*Caller]time.Duration{}, hosts: map[netip.Addr]time.Duration{}}
 }
 
 // Await pays for work that is about to start, and returns in the caller's turn. It is false if the
@@ -78,6 +82,15 @@ func (t *Throttle) Await(c *Caller, cost time.Duration, gone <-chan struct{}) bo
 	case <-gone:
 	}
 	return false
+}
+
+// Yield returns once all goroutines that were ready to run have had a thread, or false if ctx ends first.
+//
+// A throttle's share is of the threads, and a process may get far less processor than it has threads. Callers would then
+// fill the scheduler's queue, and each vote would wait behind them all. Yielding one at a time puts their work last
+// instead. It costs next to nothing while a thread is idle.
+func (t *Throttle) Yield(ctx context.Context, c *Caller) bool {
+	return t.turnstile.Do(ctx, c, func() error { runtime.Gosched(); return nil }) == nil
 }
 
 // Charge pays for work that has been done, or must not wait. It delays the caller's next turn.

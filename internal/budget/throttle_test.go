@@ -2,6 +2,7 @@ package budget
 
 import (
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -60,6 +61,25 @@ func TestCrowdThatKeepsConnectingAfreshDoesNotPassALightCaller(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Less(t, timeTurns(t, throttle, NewCaller("192.0.2.1:2", nil), 3), 400*time.Millisecond)
 	})
+}
+
+func TestACrowdStartsFewCallsBetweenTwoStepsOfTheProcessesOwnWork(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const callers, steps = 1000, 1000
+	var calls atomic.Int64
+	throttle := NewThrottle(1)
+	for port := range callers {
+		go func() {
+			for c := NewCaller(fmt.Sprintf("192.0.2.1:%d", port), nil); throttle.Yield(t.Context(), c); {
+				calls.Add(1)
+			}
+		}()
+	}
+	for range steps {
+		runtime.Gosched()
+	}
+	require.Positive(t, calls.Load())
+	require.Less(t, calls.Load(), int64(steps*callers/50))
 }
 
 func TestDearWorkHoldsOthersBackBrieflyAndIsForgotten(t *testing.T) {

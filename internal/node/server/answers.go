@@ -54,13 +54,14 @@ func (meter) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.Str
 		c.rest()
 		// The end of the stream is a message too.
 		defer c.writeWithin(slowAfter)
-		return shortened(next(ctx, &meteredStream{StreamingHandlerConn: stream, call: c}))
+		return shortened(next(ctx, &meteredStream{StreamingHandlerConn: stream, call: c, awaitTurn: func() bool { return c.awaitTurn(ctx) }}))
 	}
 }
 
 type meteredStream struct {
 	connect.StreamingHandlerConn
-	call *call
+	call      *call
+	awaitTurn func() bool
 }
 
 // Receive calls Connect only once a whole message is here. Connect would wait with a buffer from its
@@ -77,7 +78,7 @@ func (s *meteredStream) Receive(message any) error {
 	if err := s.call.requests.next(); err != nil {
 		return err
 	}
-	if !s.call.awaitTurn() {
+	if !s.awaitTurn() {
 		return unfinished(context.Canceled)
 	}
 	return s.StreamingHandlerConn.Receive(message)
@@ -85,7 +86,7 @@ func (s *meteredStream) Receive(message any) error {
 
 func (s *meteredStream) Send(message any) error {
 	// News of transactions never waits. The requests that it answers have had their turn.
-	if _, isNews := message.(*harborv1.Progress); !isNews && !s.call.awaitTurn() {
+	if _, isNews := message.(*harborv1.Progress); !isNews && !s.awaitTurn() {
 		return context.Canceled
 	}
 	cost, err := s.call.holdAnswer(message)

@@ -147,7 +147,7 @@ func (w workers) doTimed(ctx context.Context, work func() error) error {
 
 // read is doTimed once the processor has time for the caller, since one call may read without end.
 func (w workers) read(ctx context.Context, work func() error) error {
-	if !callOf(ctx).awaitTurn() {
+	if !callOf(ctx).awaitTurn(ctx) {
 		return context.Canceled
 	}
 	return w.doTimed(ctx, work)

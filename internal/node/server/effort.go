@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"runtime"
 	"time"
 
@@ -35,7 +36,9 @@ func newThrottle() *budget.Throttle {
 }
 
 // awaitTurn is false if the client has gone.
-func (c *call) awaitTurn() bool { return c.throttle.Await(c.caller, callTime, c.gone) }
+func (c *call) awaitTurn(ctx context.Context) bool {
+	return c.throttle.Await(c.caller, callTime, c.gone) && c.throttle.Yield(ctx, c.caller)
+}
 
 func (c *call) charge(cost time.Duration) { c.throttle.Charge(c.caller, cost) }
 

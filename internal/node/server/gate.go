@@ -123,7 +123,7 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // serve returns an error only if nothing has been answered.
 func (g *gate) serve(w http.ResponseWriter, r *http.Request) (err error) {
 	c, p := callOf(r.Context()), procedures[r.URL.Path]
-	if !c.awaitTurn() {
+	if !c.awaitTurn(r.Context()) {
 		return unfinished(context.Canceled)
 	}
 	if files := g.files[r.URL.Path]; files != nil {
