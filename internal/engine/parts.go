@@ -119,7 +119,7 @@ func (e *Engine) assemble() {
 	}
 	e.proposer = &propose.Proposer{
 		Env: env, Seat: e.seat, Router: e.router, Rider: rider, Window: e.window,
-		Offers: e.intake.Offers, Checker: e.intake.Checker, Waiting: e.intake.Waiting, Deliveries: &e.deliveries.Held, Prover: e.prover, Ahead: e.ahead,
+		Offers: e.intake.Offers, Checker: e.intake.Checker, Deliveries: &e.deliveries.Held, Prover: e.prover, Ahead: e.ahead,
 	}
 	e.voter = &voter.Voter{
 		Env: env, Seat: e.seat, Tallies: e.tallies, Verifier: e.verifier, Router: e.router, Rider: rider,

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 )
@@ -78,27 +77,43 @@ func (m *member) shareLink(span time.Duration, rate int, afterEach func()) (byte
 	return bytes
 }
 
-func TestAValidatorStaysLevelOnALinkThatItsPeersShare(t *testing.T) {
-	c := &cluster{t: t, origin: providerOf(t, 4), snapshotStep: 1000}
-	c.launch(4)
+// onSharedLink runs a cluster under some payments a second, with the first member's downlink at a percentage of what it uses.
+// It returns how far that one fell behind, and the most blocks in a row that it did not attend.
+func onSharedLink(t *testing.T, members, rate, percent int, span time.Duration) (mostBehind, mostMissed uint64) {
+	c := &cluster{t: t, origin: providerOf(t, members), snapshotStep: 1000}
+	c.launch(members)
 	m, entry := c.members[0], c.members[1]
 	var paidAt time.Duration
 	pay := func() {
 		if c.now >= paidAt+time.Second/4 {
 			paidAt = c.now
-			entry.take(c.payments(50)...)
+			entry.take(c.payments(rate / 4)...)
 		}
 	}
 	const measured = 8
 	need := m.shareLink(measured*time.Second, 1<<30, pay) / measured
 	require.Zero(t, m.Status().Missed)
 
-	var mostBehind uint64
-	m.shareLink(30*time.Second, need*3/2, func() {
+	m.shareLink(span, need*percent/100, func() {
 		pay()
 		mostBehind = max(mostBehind, entry.Head().Height-min(entry.Head().Height, m.Head().Height))
+		mostMissed = max(mostMissed, m.Status().Missed)
 	})
-	knownbug.Expect(t, "thin-link-still-bans", func(t require.TestingT) { require.LessOrEqual(t, mostBehind, uint64(3)) })
+	return mostBehind, mostMissed
+}
+
+func TestAValidatorStaysLevelOnALinkThatItsPeersShare(t *testing.T) {
+	mostBehind, _ := onSharedLink(t, 4, 200, 150, 30*time.Second)
+	require.LessOrEqual(t, mostBehind, uint64(3))
+}
+
+// Among four a part comes whole, and among seven in shards.
+func TestAValidatorAttendsOnALinkWithAFifthToSpare(t *testing.T) {
+	t.Parallel()
+	for members, rate := range map[int]int{4: 800, 7: 800} {
+		_, mostMissed := onSharedLink(t, members, rate, 120, 80*time.Second)
+		require.Less(t, mostMissed, uint64(60))
+	}
 }
 
 // asksBeside counts how often a validator that is far behind asks to be spared, while followers show it these keys.

@@ -158,6 +158,8 @@ func (s *Sync) Receive(id peer.ID, m *wire.Message, now time.Duration) (asked bo
 type Hold struct {
 	// Until is an uptime, and AfterClaim counts from when a peer first claimed the block. Both must pass.
 	Until, AfterClaim time.Duration
+	// Streaming, unless 0, is the first later block that is on its way by other means. None from there on is asked for ahead.
+	Streaming uint64
 }
 
 // Advance sends the requests that are due, and returns what it has found, if anything, and when to
@@ -217,6 +219,9 @@ func (s *Sync) nextBlock(head *ledger.Head, now time.Duration) Found {
 	for height := head.Height + 1; height <= min(head.Height+window, highest); height++ {
 		suits := func(from *source) bool { return from.roundTrip <= farthest && holdsBlock(height)(from) }
 		if height > head.Height+1 {
+			if height == s.hold.Streaming {
+				askAhead = s.asker.want
+			}
 			askAhead(bodyAt(height), suits)
 			continue
 		}

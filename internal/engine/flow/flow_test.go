@@ -118,6 +118,18 @@ func TestSlowMachinesGetSmallBlocks(t *testing.T) {
 	require.InEpsilon(t, 240_000*jobsShare, r.BlockBytes(0, r.now), 0.1)
 }
 
+func TestBlocksGrowOnceThePaceIsLostAnyway(t *testing.T) {
+	for took, times := range map[time.Duration]int{time.Second: 1, 1500 * time.Millisecond: 2, time.Minute: 3} {
+		r := newRig(t)
+		r.work(5, mega, mega)
+		onTime := r.BlockBytes(0, r.now)
+		for range 7 {
+			r.Pace.Observe(took)
+		}
+		require.InEpsilon(t, times*onTime, r.BlockBytes(0, r.now), 0.001)
+	}
+}
+
 func TestAnIdleSpellLeavesTheProvenSpeed(t *testing.T) {
 	for _, speed := range []float64{mega / 2, 10 * mega} {
 		r := newRig(t)

@@ -129,9 +129,6 @@ func (w *Window) BlockBytes(failed int, now time.Duration) int {
 	return max(w.bytesAt(w.agreed)>>min(failed, 2), leastBlockBytes)
 }
 
-// BacklogBytes is how far a backlog may fill a block with that window.
-func BacklogBytes(window int) int { return max(window/2, min(window, leastBlockBytes)) }
-
 // CheckedBytes is how much of another's block this node checks before a quorum has vouched for it: twice what
 // its own recent offers allow. Those whose offers made an honest leader's window check all of that block. The
 // bound doubles after each block at its height that failed, since a minority can offer much and then not vote.
@@ -143,8 +140,15 @@ func (w *Window) CheckedBytes(failed int) int {
 func (w *Window) OwnBytes() int { return w.bytesAt(w.offered) }
 
 func (w *Window) bytesAt(offer Rate) int {
-	bytes := float64(offer/5*4) * w.Pace.Period().Seconds()
+	bytes := float64(offer/5*4) * w.Span().Seconds()
 	return min(max(int(bytes), leastBlockBytes), chain.MaxBlockTxBytes)
+}
+
+// Span is the time whose work one block may hold. Once blocks take longer than a period, smaller ones would not restore the
+// pace, but only pay for their votes more often. The usual time is a median, and can only make blocks larger.
+func (w *Window) Span() time.Duration {
+	period := w.Pace.Period()
+	return min(period+2*max(w.Pace.Usual()-period, 0), 3*period)
 }
 
 func (w *Window) quorumOffer(now time.Duration) Rate {

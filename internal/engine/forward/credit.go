@@ -6,7 +6,6 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/consensus/schedule"
-	"harbor/internal/engine/flow"
 	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
@@ -139,7 +138,7 @@ func (b *Bank) Advance(from uint64, vacancy func(height uint64) Vacancy, alarm *
 // grant lets a block's room out evenly, from a period before it is due until a third of one before. All at once,
 // the forwards would queue in front of the parent's votes. Short periods count as two long round trips.
 //
-// A backlog may fill a block to half, and always gets an eighth.
+// A backlog gets the room that fresh transactions leave, and always an eighth.
 func (b *Bank) grant(grants []Grant, height uint64, v Vacancy, now time.Duration) []Grant {
 	period := max(b.Pace.Period(), 2*pace.LongestTrip)
 	open := int(float64(v.Window) * min(1.5*(now-v.Due+period).Seconds()/period.Seconds(), 1))
@@ -162,9 +161,9 @@ func (b *Bank) grant(grants []Grant, height uint64, v Vacancy, now time.Duration
 			fresh = append(fresh, a)
 		}
 	}
-	grants, given := share(grants, fresh, open-taken, v.Window/4, now)
-	level := max(open/2, flow.BacklogBytes(v.Window)-(v.Window-open))
-	grants, _ = share(grants, backlog, max(level-taken-given, open/mempool.BacklogShare-byBacklog), v.Window/16, now)
+	// The leader takes fresh transactions first, so a backlog keeps only its eighth from them.
+	grants, given := share(grants, fresh, open-taken+max(byBacklog-open/mempool.BacklogShare, 0), v.Window/4, now)
+	grants, _ = share(grants, backlog, max(open-taken-given, open/mempool.BacklogShare-byBacklog), v.Window/16, now)
 	return grants
 }
 

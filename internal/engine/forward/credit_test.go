@@ -74,9 +74,10 @@ func TestThoseWhoAskAndSendNothingKeepNothingFromABlock(t *testing.T) {
 	}
 }
 
-func TestABacklogGetsHalfOfABlockAtMostAndAnEighthAtLeast(t *testing.T) {
-	require.InEpsilon(t, window/2, lead(&asker{isBacklog: true}), 0.13)
-	backlog := &asker{isBacklog: true}
-	lead(&asker{}, backlog)
+func TestABacklogGetsWhatIsLeftOfABlockAndAnEighthAtLeast(t *testing.T) {
+	require.InEpsilon(t, window, lead(&asker{isBacklog: true}), 0.13)
+	fresh, backlog := &asker{}, &asker{isBacklog: true}
+	lead(fresh, backlog)
+	require.GreaterOrEqual(t, fresh.sent, window*7/8)
 	require.GreaterOrEqual(t, backlog.sent, window/8)
 }

@@ -97,9 +97,7 @@ const (
 	margin = 20 * time.Millisecond
 	// A busy node waits for half of the time that is left, so its messages are few and only the last
 	// small ones can be late.
-	shortestPause = 6 * time.Millisecond
-	longestPause  = 250 * time.Millisecond
-	pausePerByte  = 10 * time.Nanosecond
+	shortestPause = margin * 3 / 10
 	// A message counts only once it is whole. Those that have little time are small anyway, since the pauses shrink.
 	messageBytes = 64 << 10
 )
@@ -264,14 +262,12 @@ func (f *Forwarder) carrierTo(seats []int) *peerset.Peer {
 }
 
 func (f *Forwarder) pause(left time.Duration, alarm *pace.Alarm) {
-	f.notBefore = alarm.Now + min(max(left/2, shortestPause), longestPause)
+	f.notBefore = alarm.Now + min(max(left/2, shortestPause), f.Pace.Beat())
 	if f.IsQuick() && f.unsent.Bytes() == 0 {
 		// The next block may be cut at any moment.
 		f.notBefore = min(f.notBefore, alarm.Now+shortestPause)
 	}
 	if f.unsent.Bytes() > 0 {
-		// Choosing from a backlog takes a pass over it, which must not fill the engine's time.
-		f.notBefore = max(f.notBefore, alarm.Now+min(time.Duration(f.unsent.Bytes())*pausePerByte, longestPause))
 		alarm.Set(f.notBefore)
 	}
 }

@@ -1,8 +1,6 @@
 package forward
 
 import (
-	"time"
-
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
@@ -32,13 +30,13 @@ func (f *Forwarder) AdvanceOutside(height uint64, alarm *pace.Alarm) []outbox.Le
 	return letters
 }
 
-// stuckAfter is the age at which a transaction shows that nearby validators do not pass it on.
-const stuckAfter = 3 * time.Second
+// stuckAfter is the age, in periods, at which a transaction shows that nearby validators do not pass it on.
+const stuckAfter = 3
 
 // chooseVia takes the nearby validators in turn, or all of them once a transaction is stuck. A delivery
 // has no age to show that it is being dropped, so with one it takes all of them too.
 func (f *Forwarder) chooseVia(alarm *pace.Alarm) *peerset.Peer {
-	if f.Deliveries.Len() > 0 || f.unsent.HoldsFrom(alarm.Now-stuckAfter) {
+	if f.Deliveries.Len() > 0 || f.unsent.HoldsFrom(alarm.Now-stuckAfter*f.Pace.Period()) {
 		return f.Peers.Next(func(p *peerset.Peer) bool { return p.Seat >= 0 })
 	}
 	return f.Peers.NextNearby(alarm.Now)

@@ -152,6 +152,11 @@ func (h *Height) BlocksBehind() uint64 {
 	return h.NetworkHeight - h.Number
 }
 
+// IsDecided reports whether the others have agreed on a block without this node, so that they do not wait for it.
+func (h *Height) IsDecided() bool {
+	return h.Behind || h.Final() != nil || h.Committed.Block != chain.Hash{}
+}
+
 // IsHistory reports whether a later block is decided too. The node then leaves this one to catching up, which has a
 // budget of bytes.
 func (h *Height) IsHistory() bool { return h.BlocksBehind() > 1 }

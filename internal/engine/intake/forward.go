@@ -134,7 +134,7 @@ const blocksMissed = 3
 // Allow sets how much the node takes from its clients, and sends to a leader, until the next block.
 func (in *Pools) Allow(last flow.Outcome) {
 	allowance := in.Window.OnFinal(last)
-	period, now := in.Pace.Period(), in.Uptime()
+	period, now := in.Window.Span(), in.Uptime()
 	limits := mempool.Limits{Bytes: allowance.Held, Backlog: allowance.Backlog, From: in.head.Time, Rate: float64(allowance.Sure) / period.Seconds()}
 	if allowance.IsFull || last.Left > allowance.Share {
 		missed := blocksMissed * period
@@ -153,6 +153,3 @@ func (in *Pools) Allow(last flow.Outcome) {
 	in.bank.OnFinal(in.head.LastFull().Turn)
 	in.forwarder.OnFinal(in.head.LastFull().Turn, allowance)
 }
-
-// Waiting returns the bytes of fresh transactions for this node's block that are yet to be checked.
-func (in *Pools) Waiting(*height.Height) int { return in.Checker.FreshBytes() }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"harbor/chain"
-	"harbor/internal/engine/flow"
 	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/spread"
@@ -45,6 +44,7 @@ type Leader struct {
 	// part is the most that one cut may hold.
 	part int
 	// backlog is the bytes that a backlog has had. It may fill the block to lowWater, which rises until the due time.
+	// It stops at three quarters of the window, since fresh transactions wait for the last part.
 	backlog, lowWater int
 	roomAt            time.Duration
 
@@ -201,7 +201,7 @@ func (l *Leader) accrue(m Moment, now time.Duration) {
 		l.room, l.roomAt = l.room+int(time.Duration(m.Window)*(until-l.roomAt)/span), until
 	}
 	l.window, l.part = m.Window, min(max(m.Part, smallestPart), largestPart)
-	l.lowWater = int(time.Duration(flow.BacklogBytes(m.Window)) * max(period-max(m.Due-m.Delay-now, 0), 0) / period)
+	l.lowWater = int(time.Duration(m.Window/4*3) * max(period-max(m.Due-m.Delay-now, 0), 0) / period)
 	l.room = max(min(l.room, most, l.window-l.bytes), 0)
 }
 

@@ -99,8 +99,8 @@ func stream(backlog, freshEach int) (fresh, old, last int) {
 	return fresh, old, last
 }
 
-func TestABacklogFillsHalfOfTheWindowAndCostsNothingFreshABlock(t *testing.T) {
-	for freshEach, share := range map[int]int{0: 500, 1: 400, 3: 200, 5: 62} {
+func TestABacklogFillsThreeQuartersOfTheWindowAndCostsNothingFreshABlock(t *testing.T) {
+	for freshEach, share := range map[int]int{0: 750, 1: 650, 3: 450, 5: 250, 8: 100} {
 		fresh, old, last := stream(5000, freshEach)
 		require.Equal(t, 100*freshEach, fresh)
 		require.InDelta(t, share, old, 1)

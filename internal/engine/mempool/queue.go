@@ -112,6 +112,10 @@ func (q *Line) TakeOldest(room int) []*Entry {
 	if q.bytes <= room {
 		return q.Take(room)
 	}
+	// A pass over a long line is made only for room that is worth it.
+	if room < q.NextBytes() {
+		return nil
+	}
 	var oldest []*Entry
 	for half := room / 2; room > half && q.NextBytes() <= room; q.entries = q.entries[1:] {
 		oldest, room, q.bytes = append(oldest, q.entries[0]), room-q.NextBytes(), q.bytes-q.NextBytes()

@@ -10,6 +10,10 @@ import (
 // ErrEarly means that a message is for a position that the node has not reached yet.
 var ErrEarly = errors.New("the message is early")
 
+// EarlyHeights is how far ahead messages are held. A node that fetches blocks trails by a round trip, which may
+// be several of them, and gets back to voting only through the messages that came meanwhile.
+const EarlyHeights = 8
+
 // An Early message is for a position that the node has not reached. It waits with its peer.
 type Early struct {
 	Message *wire.Message

@@ -53,8 +53,6 @@ type Proposer struct {
 	Deliveries *mempool.Deliveries
 	Prover     *prove.Prover
 	Ahead      *ahead.Blocks
-	// Waiting returns the bytes of fresh transactions that are meant for the block of a height, and not among the Offers.
-	Waiting func(*height.Height) int
 
 	// exhausted means that the newest block ran out of work.
 	exhausted bool
@@ -250,4 +248,6 @@ func (p *Proposer) Proposal(h *height.Height, statement chain.Statement) *wire.P
 }
 
 // spare returns the room that this leader's turn has left.
-func (p *Proposer) spare(h *height.Height) uint32 { return uint32(h.Round.Lead.Spare(p.Waiting(h))) }
+func (p *Proposer) spare(h *height.Height) uint32 {
+	return uint32(h.Round.Lead.Spare(p.Checker.FreshBytes()))
+}

@@ -49,6 +49,10 @@ type Search struct {
 	*Resolver
 	height *height.Height
 	fetch  fetch
+	// asks counts the requests by hash or for shards, and copies those for a block that was decided while its parts were
+	// coming. The next of those may go at copyAt.
+	asks, copies int
+	copyAt       time.Duration
 }
 
 // Open begins the search of a height.
@@ -69,9 +73,9 @@ type Found struct {
 
 const (
 	// grace lets a block that is being voted on here finish by itself before it is asked for by height.
-	grace = 250 * time.Millisecond
-	// longestWait is the grace of a block that is on its way by other means. A faulty leader can make it seem so.
-	longestWait = 8 * grace
+	grace = longestWait / 8
+	// longestWait is the grace of a block that is on its way by other means.
+	longestWait = thinlink.Patience
 )
 
 // Advance asks for what the height lacks, and returns what has been found.
@@ -83,22 +87,51 @@ func (s *Search) Advance(alarm *pace.Alarm) Found {
 	if found := s.fromLog(); found.InLog {
 		return found
 	}
+	if s.asks >= asksInVain && (h.Behind || h.Signed(chain.KindSkip)) && !h.HasProposedBlock() && alarm.Reached(h.RoundStart()+s.Pace.Period()) {
+		s.asks = 0
+		s.Link.OnAskedInVain(h)
+	}
+	s.Link.Weigh(h, alarm)
 	awaitsParts := s.Link.AwaitsParts(h, alarm)
-	if !h.IsHistory() && !awaitsParts {
-		s.byHash(alarm)
-		s.byShards(alarm)
+	if !h.IsHistory() && !s.Link.IsThin(h) {
+		s.byHashOrShards(alarm)
 	}
 	return s.byHeight(s.hold(awaitsParts), alarm)
+}
+
+// asksInVain is how many requests must have brought nothing before a node blames its own link.
+const asksInVain = 2
+
+// byHashOrShards lets the two ways share one wait while a decided block may yet come by its parts. It doubles with each
+// request, since the answers to the earlier ones may only be queueing. The next leader cannot afford that.
+func (s *Search) byHashOrShards(alarm *pace.Alarm) {
+	h := s.height
+	isCopy := h.IsDecided() && h.Round.Block.IsBegun()
+	if isCopy && !h.LeadsNext() && !alarm.Reached(s.copyAt) {
+		return
+	}
+	hasAsked := s.byHash(alarm)
+	if !hasAsked || !isCopy {
+		hasAsked = s.byShards(alarm)
+	}
+	if hasAsked {
+		s.asks++
+	}
+	if hasAsked && isCopy {
+		s.copies, s.copyAt = s.copies+1, alarm.Now+s.Pace.Retry()<<min(s.copies, 2)
+		alarm.Set(s.copyAt)
+	}
 }
 
 // hold says for how long the block is left to the cheaper ways before it is asked for by height.
 func (s *Search) hold(awaitsParts bool) (hold catchup.Hold) {
 	h := s.height
+	hold.Streaming = s.Link.Streaming(h)
 	switch final := h.Final(); {
 	case awaitsParts, final != nil && h.Holds(final.Block):
 		hold.AfterClaim = longestWait
 	case h.IsHistory():
-	case s.fetch.isPromising():
+	case s.fetch.isPromising(), s.copies > 0 && s.copies <= asksInVain+1:
 		hold.AfterClaim = longestWait
 	case h.Round.Block.IsBegun():
 		hold.AfterClaim = grace
@@ -107,6 +140,9 @@ func (s *Search) hold(awaitsParts bool) (hold catchup.Hold) {
 	// of the power is past it and nothing of it has come. One that has stopped for a twin asks no collector, and must fetch.
 	if h.Self >= 0 && s.Seat.Twin() == "" && (!h.Behind || hold.AfterClaim > 0) {
 		hold.Until = h.OnGrid + s.Pace.LedgersPatience()
+	}
+	if awaitsParts {
+		hold.Until = pace.Never
 	}
 	// Quick blocks have no due time, and a node that gave each of them that long would never draw level.
 	if wait := max(s.Pace.Gap(), s.Pace.Cycle()); s.Pace.Gap() > 0 {

@@ -15,10 +15,10 @@ import (
 const mostPulled = 8
 
 // byShards asks for the shards of the round's block that seem lost. To ask for one that only queues would lengthen the queue.
-func (s *Search) byShards(alarm *pace.Alarm) {
+func (s *Search) byShards(alarm *pace.Alarm) (hasAsked bool) {
 	h := s.height
 	if !h.Round.Block.TakesParts(s.Window.CheckedBytes(h.Failed), h.IsProposalCertified()) || h.HasProposedBlock() {
-		return
+		return false
 	}
 	// This is longer than a busy helper needs to pass a shard on.
 	overdue := s.Pace.Retry() * 2 / 3
@@ -26,7 +26,7 @@ func (s *Search) byShards(alarm *pace.Alarm) {
 	fanOut := stream.FanOut()
 	for number, gap := range stream.Gaps {
 		if lacking++; lacking > mostPulled {
-			return
+			break
 		}
 		dueAt := gap.AgainAt
 		if gap.Pulls == 0 {
@@ -38,14 +38,12 @@ func (s *Search) byShards(alarm *pace.Alarm) {
 		asked := s.shardSources(gap.Pulls, alarm.Now)
 		s.Out.Send(outbox.Control, peerset.To(asked...), &wire.Message{WantShards: stream.Want(number)})
 		s.Work.Pulls.Add(1)
-		wait := fanOut + overdue/4
-		// Any one peer far away may well lack the part, so the next is not kept waiting for its answer.
-		if !goesAnywhere(gap.Pulls) || !goesAnywhere(gap.Pulls+1) {
-			wait = s.Peers.Farthest(asked) + wait<<min(gap.Pulls/2, 6)
-		}
+		wait := s.Peers.Farthest(asked) + (fanOut+overdue/4)<<min(gap.Pulls, 6)
 		gap.Pulls, gap.AgainAt = gap.Pulls+1, alarm.Now+wait
 		alarm.Set(gap.AgainAt)
+		hasAsked = true
 	}
+	return hasAsked
 }
 
 // lossSince returns when the evidence began that a part's missing shards are lost. Either half of its helpers have
@@ -57,10 +55,8 @@ func lossSince(stream *spread.Stream, gap *spread.Gap) time.Duration {
 	return max(gap.GrewAt, stream.GrewAt)
 }
 
-func goesAnywhere(pulls int) bool { return pulls > 1 && pulls%4 != 1 }
-
 // shardSources returns whom to ask for a part after so many tries. A nearby validator answers soonest, but only the
-// leader is sure to have it. Once both have failed, one cut may hide both, so three tries in four then go
+// leader is sure to have it. Once both have failed, one cut may hide both, so every other try then goes
 // to a peer at any distance.
 func (s *Search) shardSources(pulls int, now time.Duration) []*peerset.Peer {
 	sure, nearbyTurn := s.Peers.At(s.height.Leader()), 0
@@ -68,7 +64,7 @@ func (s *Search) shardSources(pulls int, now time.Duration) []*peerset.Peer {
 		// A rider's neighbours are most likely beyond the same cut, so its carrier comes first.
 		sure, nearbyTurn = []*peerset.Peer{carrier}, 1
 	}
-	if goesAnywhere(pulls) {
+	if pulls > 0 && pulls%2 == 0 {
 		return s.Peers.Spread(1, func(p *peerset.Peer) bool { return !slices.Contains(sure, p) })
 	}
 	if nearby := s.Peers.NextNearby(now); pulls == nearbyTurn && nearby != nil {

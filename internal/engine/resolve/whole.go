@@ -47,13 +47,13 @@ func wanted(h *height.Height) (hash chain.Hash) {
 	}
 }
 
-// byHash asks for the block that is wanted, one peer after another and ever more slowly.
-func (s *Search) byHash(alarm *pace.Alarm) {
+// byHash asks for the block that is wanted, one peer after another and ever more slowly. It reports whether it did.
+func (s *Search) byHash(alarm *pace.Alarm) bool {
 	h, f := s.height, &s.fetch
 	hash := wanted(h)
 	if hash == (chain.Hash{}) {
 		f.lacksBlock = false
-		return
+		return false
 	}
 	isUrgent := hash == h.Committed.Block
 	if f.hash != hash || f.isUrgent != isUrgent {
@@ -63,7 +63,7 @@ func (s *Search) byHash(alarm *pace.Alarm) {
 	f.lacksBlock = !h.Holds(hash)
 	lacksCertificate := isUrgent && h.Final() == nil
 	if !f.lacksBlock && !lacksCertificate || !alarm.Reached(f.askAt) {
-		return
+		return false
 	}
 	asked := s.nextHolders(alarm.Now)
 	want := func(hash chain.Hash) {
@@ -82,6 +82,7 @@ func (s *Search) byHash(alarm *pace.Alarm) {
 	}
 	f.askAt = alarm.Now + trip + step*time.Duration(min(f.tries, 16))
 	alarm.Set(f.askAt)
+	return true
 }
 
 // firstWait is the time that what is missing gets to come by itself.

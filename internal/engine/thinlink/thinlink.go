@@ -1,14 +1,17 @@
-// Package thinlink lets a validator catch up over a link that can hardly carry the ledger.
+// Package thinlink keeps a validator level over a link that can hardly carry the ledger.
 //
-// A validator that stays far behind sends Spare, and its peers then send it no parts of new blocks for a while. It
-// also takes its link for thin from then on, and waits longer for what is on its way before it asks for another copy.
-// Spare affects only what its sender gets, so a faulty peer harms nobody else with it.
+// On such a link every block is late, and each copy that the validator asks for makes the next block later. So once asking
+// has plainly not helped, it takes its link for thin. It then lets each block come by its parts, and asks for no copy.
+//
+// A validator that is too far behind to use those parts sends Spare, and its peers then send it none for a while. That affects
+// only what the sender gets, so a faulty peer harms nobody else with it.
 package thinlink
 
 import (
 	"slices"
 	"time"
 
+	"harbor/chain"
 	"harbor/internal/engine/carry"
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/outbox"
@@ -19,12 +22,11 @@ import (
 )
 
 const (
-	// farBehind is more than any round trip that a validator may have, so distance alone never makes it so.
-	farBehind = 2 * time.Second
-	askEvery  = time.Second
-	sparedFor = 2 * askEvery
-	// thinFor is how long a node that has stayed far behind takes its link for thin.
-	thinFor = 2 * time.Minute
+	// Patience is how long a block that is on its way may take, and how long a Spare holds. It is more than any round trip that
+	// a validator may have. A faulty leader can make a block seem on its way, but gains one such wait at most.
+	Patience = 2 * time.Second
+	// thinTurns is for how long a node takes its link for thin.
+	thinTurns = 128
 	// worthAsking is the bytes that a link must bring for each member that is asked to spare it. Nodes also fall behind
 	// on full machines, with idle links, and a message from each to all the rest then fills the machines further.
 	worthAsking = 512
@@ -39,31 +41,105 @@ type Link struct {
 
 	// spareAt, unless 0, is when a node that is still far behind next asks to be sent no new parts.
 	spareAt time.Duration
+	// lagsSince is when it fell behind, or 0 if it has since begun a height on time.
+	lagsSince time.Duration
 	// received is the bytes that have come since spareAt was set.
 	received uint64
-	// thinUntil is the uptime until which it takes its link for thin.
-	thinUntil time.Duration
+	// thinUntil is the turn until which it takes its link for thin.
+	thinUntil uint64
+	// late is the newest round whose parts were late while it did so.
+	late chain.Position
+	// gaveUpAt is when it last stopped waiting for a block's parts.
+	gaveUpAt time.Duration
+	// partsFrom is the height from which the node has neither dropped parts nor asked to be spared them.
+	partsFrom uint64
 }
 
 // Count takes the size of a message that has come.
 func (l *Link) Count(bytes int) { l.received += uint64(bytes) }
 
 // OnSpare takes a peer's request to be sent no new parts.
-func (l *Link) OnSpare(p *peerset.Peer) { p.SparedUntil = l.Uptime() + sparedFor }
+func (l *Link) OnSpare(p *peerset.Peer) { p.SparedUntil = l.Uptime() + Patience }
 
-// AwaitsParts reports whether a thin link is still bringing a block that has been decided. Its leader may be
-// withholding the rest, so the wait ends before the node is far behind.
+// OnAskedInVain takes a block that is still missing long after several peers were asked for it. If its leader has kept
+// it from everyone, the round is skipped, and Weigh undoes this.
+func (l *Link) OnAskedInVain(h *height.Height) {
+	l.thinUntil, l.late = h.Turn+thinTurns, h.Round.Position
+}
+
+// IsThin reports whether the node takes its link for thin. It then asks for blocks only by height, within a budget of bytes.
+// Quick blocks come too fast for that: the parts that a node holds for later heights would cover no wait.
+func (l *Link) IsThin(h *height.Height) bool { return h.Turn < l.thinUntil && l.Pace.Gap() == 0 }
+
+// Weigh renews the node's belief in a thin link while blocks are late. It ends it on any sign against it: the last copy
+// came quickly, a round may have been lost for want of this node's vote, or the height does not end at all.
+func (l *Link) Weigh(h *height.Height, alarm *pace.Alarm) {
+	if l.noteLag(h); !l.IsThin(h) {
+		return
+	}
+	cameQuickly := l.gaveUpAt != 0 && l.gaveUpAt <= h.OpenedAt && h.OpenedAt < l.gaveUpAt+Patience/4
+	wasSkipped := l.late.Height == h.Number && l.late.Round < h.Round.Round
+	switch block := h.Round.Block; {
+	case cameQuickly || wasSkipped || alarm.Reached(h.Due+4*Patience):
+		l.thinUntil, l.lagsSince = 0, alarm.Now
+	case !h.Leads() && block.Proposal() != nil && !block.IsWhole() && alarm.Reached(h.RoundStart()+l.Pace.Retry()):
+		l.thinUntil, l.late = h.Turn+thinTurns, h.Round.Position
+	}
+}
+
+// noteLag takes the link for thin if a member stays late while the ledger goes on without it. A good link closes a short gap sooner.
+func (l *Link) noteLag(h *height.Height) {
+	switch {
+	case h.EnteredAt.Since(h.Parent.Time).Std() < Patience/2 || h.Self < 0 || !slices.Contains(h.Parent.Absent, h.Member(h.Self).Name):
+		l.lagsSince = 0
+	case l.lagsSince == 0:
+		l.lagsSince = h.OpenedAt
+	case h.OpenedAt > l.lagsSince+2*Patience:
+		l.lagsSince, l.thinUntil = 0, h.Turn+thinTurns
+	}
+}
+
+// AwaitsParts reports whether a thin link may still be bringing the block. The news that it is decided may be in the same queue.
 func (l *Link) AwaitsParts(h *height.Height, alarm *pace.Alarm) bool {
-	final := h.Final()
-	return alarm.Now < l.thinUntil && final != nil && h.Round.Block.MayBecome(final.Block) && !h.IsHistory() &&
-		!alarm.Reached(h.RoundStart()+farBehind)
+	if !l.IsThin(h) || h.Number < l.partsFrom {
+		return false
+	}
+	until := h.Due + h.Leeway + min(2*Patience, l.Pace.Period()*peerset.EarlyHeights*3/4)
+	if l.gaveUpAt = 0; alarm.Reached(until) && !h.Round.Block.IsWhole() {
+		l.gaveUpAt = until
+	}
+	return alarm.Now < until
+}
+
+// Streaming returns the first block after that of h which a thin link should bring by its parts, or 0.
+func (l *Link) Streaming(h *height.Height) uint64 {
+	if !l.IsThin(h) {
+		return 0
+	}
+	return max(l.partsFrom, h.Number+1)
 }
 
 // AwaitsLeader reports whether a thin link has lately brought word from the leader, so that no carrier is needed.
 func (l *Link) AwaitsLeader(h *height.Height, alarm *pace.Alarm) bool {
-	return alarm.Now < l.thinUntil && slices.ContainsFunc(l.Peers.At(h.Leader()), func(p *peerset.Peer) bool {
-		return !alarm.Reached(p.HeardAt + farBehind)
+	return l.IsThin(h) && slices.ContainsFunc(l.Peers.At(h.Leader()), func(p *peerset.Peer) bool {
+		return !alarm.Reached(p.HeardAt + Patience)
 	})
+}
+
+// OnDropped takes the height of a member's message that was too far ahead to hold. A lie can only have the node fetch a block.
+func (l *Link) OnDropped(h *height.Height, number uint64) {
+	if number <= l.heightIn(h, Patience) {
+		l.partsFrom = max(l.partsFrom, number+1)
+	}
+}
+
+// heightIn returns where the ledger should be after a span. The peers' word has been through the link's queue, so it goes by the clock.
+func (l *Link) heightIn(h *height.Height, span time.Duration) uint64 {
+	return h.Number + l.blocksIn(max(l.AgreedTime().Since(h.Parent.Time).Std(), 0)+span)
+}
+
+func (l *Link) blocksIn(span time.Duration) uint64 {
+	return uint64(span/l.Pace.Period()) * l.Pace.BlocksPerTurn()
 }
 
 // Spare keeps what a validator that is behind would only drop, or has fetched, from filling its link.
@@ -72,14 +148,15 @@ func (l *Link) Spare(h *height.Height, now time.Duration) {
 		l.Out.Post(l.Rider.Alight()...)
 	}
 	switch {
-	case l.IsFollower || !h.IsHistory() || h.BlocksBehind() <= uint64(farBehind/l.Pace.Period())*l.Pace.BlocksPerTurn():
+	case l.IsFollower || h.Number >= l.partsFrom || h.BlocksBehind() <= max(l.blocksIn(Patience), peerset.EarlyHeights/2):
 		l.spareAt = 0
 	case l.spareAt == 0:
 		// On a good link a short gap is closed by then.
-		l.spareAt, l.received = now+askEvery, 0
+		l.spareAt, l.received = now+Patience/2, 0
 	// Only members count here, since anyone can draw a key.
 	case now >= l.spareAt && l.received >= worthAsking*uint64(len(l.Peers.Everyone())):
-		l.spareAt, l.thinUntil, l.received = now+askEvery, now+thinFor, 0
+		l.spareAt, l.received = now+Patience/2, 0
+		l.partsFrom = l.heightIn(h, Patience) + 1
 		// The set of a node that is behind may lack some who lead now, so all with a key are asked.
 		keyed := slices.DeleteFunc(slices.Clone(l.Peers.All()), func(p *peerset.Peer) bool { return len(p.Keys) == 0 })
 		l.Out.Send(outbox.Control, peerset.To(keyed...), &wire.Message{Spare: &wire.Spare{}})

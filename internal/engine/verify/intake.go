@@ -62,8 +62,9 @@ const (
 	peerBytes  = chain.MaxBlockTxBytes / 4
 	queueBytes = 3 * peerBytes
 
-	shortestWait = 3 * time.Millisecond
+	// longestWait is for more signatures to fill a batch. It counts from the oldest, so no peer can lengthen it.
 	longestWait  = 100 * time.Millisecond
+	shortestWait = longestWait / 32
 )
 
 // Add queues a peer's message, and reports whether there was room.

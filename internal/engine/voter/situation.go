@@ -77,7 +77,9 @@ func (v *Voter) leaderPresence(h *height.Height, now time.Duration) (_ consensus
 	if h.Round.Block.State() == roundblock.Invalid || h.Round.Round == 0 && h.Benched {
 		return consensus.Faulty, 0
 	}
-	if leader != h.Self && h.HasSkipped(leader) {
+	// A rider asks its carrier for shards, and so has not tried the leader.
+	withholds := h.Round.Block.Proposal() != nil && h.Round.Block.Stream().IsWithheld() && v.Rider.Via() == nil
+	if leader != h.Self && h.HasSkipped(leader) || withholds {
 		return consensus.Gone, 0
 	}
 	return v.Rider.Presence(leader, now)
