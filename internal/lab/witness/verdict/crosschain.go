@@ -121,10 +121,12 @@ func (e *Evidence) release(f *finding) {
 		}
 		f.require(b.MaturedThrough <= free, "provider block %d has horizon %d, past %d", b.Height, b.MaturedThrough, free)
 		unexplained := map[chain.Address]int64{}
-		for _, event := range b.ownEvents() {
+		for i, event := range b.ownEvents() {
 			switch event.Kind {
 			case chain.EventTransfer:
-				unexplained[event.To] += int64(event.Amount)
+				if !comesHome(event, b.ownEvents()[i+1:]) {
+					unexplained[event.To] += int64(event.Amount)
+				}
 			case "payout":
 				f.saw("payouts")
 				h := holding{event.To, event.Subject}
@@ -142,4 +144,13 @@ func (e *Evidence) release(f *finding) {
 			f.require(paid[h] >= book.payable(h, past.MaturedThrough), "%v still waits for stake from %s below the horizon", h.account, h.validator)
 		}
 	}
+}
+
+// comesHome reports whether a movement pays out the arrival or the return that follows it.
+func comesHome(moved chain.Event, later []chain.Event) bool {
+	if moved.From != chain.Abroad || len(later) == 0 {
+		return false
+	}
+	next := later[0]
+	return (next.Kind == chain.EventArrived || next.Kind == chain.EventReturned) && next.Amount == moved.Amount
 }
