@@ -45,7 +45,7 @@ func (p *program) appBuildCommand() *cobra.Command {
 		if err := cmp.Or(module.Close(), renameio.WriteFile(built.File, code, 0o644)); err != nil {
 			return err
 		}
-		return p.Printf(built, "Built version %d of %s as %s: %.1f MB, SHA-256 %v\n", a.Version, a.Name, built.File, float64(len(code))/1e6, built.SHA256)
+		return p.Printf(built, "Built version %d of %s as %s: %.1f MB, SHA-256 %v", a.Version, a.Name, built.File, float64(len(code))/1e6, built.SHA256)
 	}
 	return command
 }

@@ -69,6 +69,12 @@ The answer is verified if the ledger runs a module, or this program holds its ap
 			return err
 		}
 		answer, err := ledger.query(command.Context(), args[0], request)
+		if errors.Is(err, client.ErrOutdated) && ledger.code != nil && ledger.code.Module != (chain.Hash{}) {
+			// The ledger was upgraded while its module was being started.
+			if ledger, err = p.describedLedger(command.Context(), *name, (*client.Ledger).DescribeUnverified); err == nil {
+				answer, err = ledger.query(command.Context(), args[0], request)
+			}
+		}
 		if err != nil {
 			return err
 		}

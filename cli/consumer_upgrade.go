@@ -79,6 +79,9 @@ Before a vote for a native --version, install it: a node that lacks it stops whe
 		if *version <= uint64(record.Terms.Version) || *force {
 			return nil
 		}
+		if detail, err := p.ledgerDetail(ctx, byID(record.ID)); err == nil && len(detail.Modules) > 0 {
+			return fmt.Errorf("%s runs a module, so vote for its owner's --proposal; `harbor consumer show %[1]s` gives the number", record.Name)
+		}
 		need := supervisor.Need{Application: record.Terms.Application, Version: uint32(min(*version, math.MaxUint32)), Ledger: record.ID}
 		if err := p.checkInstalled(ctx, validator, need); err != nil {
 			return fmt.Errorf("the node of %s would stop: %w", validator, err)

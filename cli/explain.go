@@ -60,6 +60,7 @@ var failureAdvice = map[*app.Failure]string{
 	provider.ErrLastValidator:     "the last validator and its stake stay until another is eligible",
 	provider.ErrValidatorGone:     "that validator is banned or has left; see `harbor validator list`",
 	provider.ErrNotOperator:       "only the validator's operator may do that; sign with its key",
+	provider.ErrNotOwner:          "only the ledger's owner may do that, and `harbor consumer show` names it",
 	provider.ErrNotSeated:         "only a validator in the set may vote; see `harbor validator list`",
 	provider.ErrTooManyVotes:      "the validator has too many votes open; take one back with --withdraw; see `harbor settings show`",
 	provider.ErrNameTaken:         "a validator has that name, or once had it; choose another",

@@ -67,7 +67,7 @@ var SetOwner = app.NewOperation("set-owner", func(c *app.Context, n NewOwner) er
 })
 
 // ErrNotOwner refuses what only a ledger's owner may do.
-var ErrNotOwner = app.NewFailure("not_the_owner")
+var ErrNotOwner = app.NewFailure("not_the_ledgers_owner")
 
 func checkOwner(c *app.Context, r *ledgers.Record) error {
 	switch owner := r.Custody(c).Owner; {
