@@ -30,6 +30,8 @@ func (s *shell) nameProgram(path string) {
 	config, err := supervisor.LoadConfig(h)
 	require.NoError(s.t, err)
 	config.Programs = map[string]string{"payments": path}
+	// A script here stands for a fault, and tampers with the home as no confined program could.
+	config.Unconfined = strings.HasPrefix(readText(path), "#!")
 	require.NoError(s.t, config.Save(h))
 }
 
