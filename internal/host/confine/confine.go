@@ -13,7 +13,8 @@ import (
 // A path stands for everything beneath it, and is passed over if it does not exist.
 type Policy struct {
 	Read, Write []string
-	// Secret folders stay closed even if they lie among the system's files. Read and Write may open parts of them.
+	// Secret folders stay closed even if they lie among the system's files, and so does whatever their links lead to.
+	// Read and Write may open parts of them.
 	Secret []string
 	// Listen has TCP ports.
 	Listen []uint16

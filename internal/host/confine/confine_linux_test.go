@@ -102,3 +102,21 @@ func TestASecretAmongTheSystemsFilesStaysClosed(t *testing.T) {
 		require.Equal(t, isOpen, err == nil, "%s: %s", path, output)
 	}
 }
+
+func TestWhatASecretFolderLinksToStaysClosed(t *testing.T) {
+	if err := Check(); err != nil {
+		t.Skip(err)
+	}
+	home := t.TempDir()
+	require.NoError(t, errors.Join(
+		os.Symlink("/proc/sys/vm", filepath.Join(home, "keys")),
+		os.Mkdir(filepath.Join(home, "signing"), 0o700), os.Symlink("/proc/sys/kernel/ostype", filepath.Join(home, "signing", "1.key")),
+	))
+	for path, isOpen := range map[string]bool{
+		"/proc/version": true, "/proc/sys/vm/swappiness": false, "/proc/sys/kernel/ostype": false, "/proc/sys/kernel/osrelease": false,
+	} {
+		program, arguments := Policy{Secret: []string{home}, MemoryBytes: 4 << 30}.Command("/bin/sh", "-c", ": <"+path)
+		output, err := exec.CommandContext(t.Context(), program, arguments...).CombinedOutput()
+		require.Equal(t, isOpen, err == nil, "%s: %s", path, output)
+	}
+}

@@ -52,7 +52,7 @@ func (p *Policy) restrict() error {
 	if errno != 0 {
 		return os.NewSyscallError("landlock_create_ruleset", errno)
 	}
-	r := ruleset{descriptor: descriptor, secrets: resolved(p.Secret)}
+	r := ruleset{descriptor: descriptor, secrets: withLinked(resolved(p.Secret), linkDepth)}
 	for _, path := range resolved(system) {
 		r.allowAroundSecrets(path)
 	}
@@ -80,6 +80,32 @@ func resolved(paths []string) (targets []string) {
 		}
 	}
 	return targets
+}
+
+// linkDepth reaches a link such as signed/1/record in a home.
+const linkDepth = 3
+
+// withLinked adds to some secret folders all that the links in them lead to. For a file that is its whole folder, where
+// a mounted secret keeps its other versions.
+func withLinked(folders []string, depth int) []string {
+	if depth == 0 {
+		return folders
+	}
+	var inner, around []string
+	for _, folder := range folders {
+		entries, _ := os.ReadDir(folder) // A file has none.
+		for _, entry := range entries {
+			if !entry.Type().IsRegular() {
+				inner = append(inner, resolved([]string{filepath.Join(folder, entry.Name())})...)
+			}
+		}
+	}
+	for _, target := range inner {
+		if info, err := os.Stat(target); err == nil && info.Mode().IsRegular() && !slices.Contains(system, filepath.Dir(target)) {
+			around = append(around, filepath.Dir(target))
+		}
+	}
+	return slices.Concat(folders, around, withLinked(inner, depth-1))
 }
 
 // A ruleset keeps its first error. Its descriptor closes when the program starts.
