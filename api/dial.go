@@ -14,6 +14,9 @@ import (
 	"harbor/internal/sockopt"
 )
 
+// ErrTryNext means that the same call may be served by another host of the URL's name.
+var ErrTryNext = sockopt.ErrTryNext
+
 // NewHTTPClient returns a client that keeps one HTTP/2 connection to each node, with or without
 // TLS, and notices within half a minute when the other end has gone.
 func NewHTTPClient() *http.Client {

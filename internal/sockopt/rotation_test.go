@@ -2,6 +2,7 @@ package sockopt
 
 import (
 	"context"
+	"errors"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -26,6 +27,8 @@ func timesToGreeting(t *testing.T, delays ...time.Duration) (took [2]time.Durati
 				require.NoError(t, err)
 				if _, err := conn.Read(make([]byte, 1)); err == nil {
 					took[i] = time.Since(began)
+				} else {
+					require.Equal(t, time.Since(began) == greetingWithin, errors.Is(err, ErrTryNext), "only the first of two has a next")
 				}
 			}
 		}

@@ -86,10 +86,10 @@ func MayBeKept(err error) bool {
 // IsFromProxy reports whether a proxy in front of a node has told the client to come again.
 func IsFromProxy(err error) bool { return errors.As(err, new(*api.ProxyError)) }
 
-// isPassing reports whether a node, or its proxy, is up and expects to serve the request soon.
+// isPassing reports whether a node, or its proxy, is up and expects to serve the request soon, or may have a standby.
 func isPassing(err error) bool {
 	code := connect.CodeOf(err)
-	return IsFromProxy(err) || connect.IsWireError(err) && (code == connect.CodeUnavailable || code == connect.CodeResourceExhausted)
+	return IsFromProxy(err) || errors.Is(err, api.ErrTryNext) || connect.IsWireError(err) && (code == connect.CodeUnavailable || code == connect.CodeResourceExhausted)
 }
 
 // NotYet marks a node's failure as one that is worth waiting out.
