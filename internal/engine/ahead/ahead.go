@@ -95,8 +95,9 @@ func (b *Blocks) Next(h *height.Height, now time.Duration) (_ Target, found bool
 	case h.Round.Round > 0 || h.Self < 0:
 		return Target{}, false
 	case h.Leads() && outline != nil && outline.IsQuick() && !h.Round.Lead.Ended():
-	// After its own turn it waits, since the pool still holds all that it has dealt.
-	case !h.Leads() && h.EndsAt >= h.Number && h.Successor() == h.Self:
+	// After its own turn it waits, since the pool still holds all that it has dealt. And it believes no end that is far too
+	// early, or a faulty leader could have it stamp blocks that are stale when their turn comes.
+	case !h.Leads() && h.EndsAt >= h.Number && h.Successor() == h.Self && now >= h.OnGrid-b.Pace.Period()/4:
 		first, from, turn = h.EndsAt+1, h.EndsAt+1, h.Turn+1
 	default:
 		return Target{}, false

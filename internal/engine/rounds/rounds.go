@@ -51,6 +51,8 @@ type Planner struct {
 	lastRoute *voting.Route
 	// tenure is that of the newest height.
 	tenure *height.Tenure
+	// duties are by leader, for the first rounds of that turn.
+	duties map[int]*spread.Duty
 }
 
 // OpenHeight returns the height after a final block, as entered at an uptime. It has no round yet.
@@ -99,6 +101,7 @@ func (p *Planner) tenureAfter(parent *ledger.Head, now time.Duration) height.Ten
 		return *p.tenure
 	}
 	full := parent.LastFull().Height
+	p.duties = map[int]*spread.Duty{}
 	return height.Tenure{Turn: parent.NextTurn(), BegunAt: now, FullCommit: p.Tallies.Commit(full), FullTally: p.Tallies.At(full)}
 }
 
@@ -131,6 +134,10 @@ func (p *Planner) NewBlock(h *height.Height, at chain.Position, leader int) *rou
 		},
 		Verifier: p.Verifier, Background: p.Window.Checking(p.Background), Past: p.Past,
 		OnPart: p.Window.Count, Clock: p.Now,
+	}
+	if at.Round == 0 {
+		blocks.Duty = cmp.Or(p.duties[leader], new(spread.Duty))
+		p.duties[leader] = blocks.Duty
 	}
 	return roundblock.New(blocks, verify.Parent{Head: h.Parent, Commit: h.FullCommit}, at, leader)
 }

@@ -63,3 +63,30 @@ func TestAStreamIsStillServedAfterItsLeaderHasLeftTheSet(t *testing.T) {
 	answer, _ := s.Serve(new(wire.WantShards), asker)
 	require.Equal(t, []outbox.Letter{outbox.Repair.Letter(peerset.To(asker), &wire.Message{Part: word})}, answer)
 }
+
+func TestAHelperPassesOnAShardOfEachQuickBlockButNotAWholeBlocksShare(t *testing.T) {
+	const blocks = 28
+	_, peers, seat := seating(t, 150)
+	seat(150)
+	member := peers.Members().Members()[1]
+	leader, key := peers.Add(peer.ID{1}, []chain.PublicKey{member.Key}, 0), ledgertest.SigningKey(member.Name)
+	passed := func(shardsEach int) (count int) {
+		config := Config{Peers: peers, Pace: pace.New(), Work: new(trace.Work), BlockBytes: func() int { return 32 << 10 }, Duty: new(Duty)}
+		for height := range uint64(blocks) {
+			s := New(config, chain.Position{Height: height}, leader.Seat)
+			for number := range uint8(shardsEach) {
+				p, err := cut(&wire.BlockPart{Position: s.Position(), Number: number}, make([]byte, 3*largestShard), shape{3, 5}, []int{0, 2, 3, 4, 5})
+				require.NoError(t, err)
+				p.word.Signature = key.Sign(chain.PartDigest(s.Domain, p.word.Unsigned()))
+				shard := p.shard(0).Shard
+				shard.PassOn = true
+				letters, err := s.OnShard(shard, leader, 0)
+				require.NoError(t, err)
+				count += len(letters)
+			}
+		}
+		return count
+	}
+	require.Equal(t, blocks, passed(1))
+	require.Less(t, passed(5), blocks+6)
+}
