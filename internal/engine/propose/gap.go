@@ -63,7 +63,7 @@ func (p *Proposer) nextCut(h *height.Height, undecided uint64) time.Duration {
 	if undecided == 0 {
 		return p.cutAt + gap
 	}
-	ownSpan := max(cycle, trip+cycle/4)
+	ownSpan := max(cycle, trip+cycle*3/8)
 	return max(p.cutAt+max(gap, cycle), h.OpenedAt+time.Duration(undecided+1)*cycle-ownSpan)
 }
 

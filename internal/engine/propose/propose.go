@@ -192,10 +192,8 @@ func (p *Proposer) dealCut(h *height.Height, t ahead.Target, cut lead.Cut, isQui
 func (p *Proposer) deal(h *height.Height, t ahead.Target, next *verify.Part, helpers peerset.Helpers, haste spread.Haste, now time.Duration) {
 	round := h.Round
 	err := t.Deal(next, helpers, haste, now, func(letters []outbox.Letter) {
-		if t.Block != round.Block {
-			p.Out.Post(p.Window.Time(letters)...)
-		} else if h.Round == round && !h.Saving {
-			p.Router.Deal(h, p.Window.Time(letters))
+		if t.Block != round.Block || h.Round == round && !h.Saving {
+			p.Router.Deal(t.Stream(), p.Window.Time(letters))
 		}
 	})
 	if err != nil {

@@ -39,8 +39,8 @@ func (p *Proposer) target(h *height.Height, now time.Duration) (_ ahead.Target, 
 		}
 		return t, p.Builds(h)
 	}
-	// Riders are brought only the round's own block. And a ledger whose blocks are slow has no use for a queue of them.
-	if p.Pace.Gap() == 0 || p.Router.Carrier.HasRiders() || p.Pace.Cycle() > p.Pace.Period()/3 || h.Signed(chain.KindSkip) || h.IsHistory() ||
+	// A ledger whose blocks are slow has no use for a queue of them.
+	if p.Pace.Gap() == 0 || p.Pace.Cycle() > p.Pace.Period()/3 || h.Signed(chain.KindSkip) || h.IsHistory() ||
 		h.FullCommit == nil || !p.Seat.IsSeated(h) || p.IsHalted(h.Parent) {
 		return ahead.Target{}, false
 	}

@@ -83,10 +83,16 @@ func (r *Router) CarryProposal(proposal *wire.Proposal, isSealed func() bool) {
 
 // CarryShard passes a shard that came from a seat on to the riders that have not had it from there.
 func (r *Router) CarryShard(h *height.Height, shard *wire.Shard, from int) {
-	if !r.Carrier.HasRiders() || shard.PassOn && from == h.Leader() {
+	if !shard.PassOn || from != h.Leader() {
+		r.carryShard(h.Round.Block.Stream(), shard, from)
+	}
+}
+
+func (r *Router) carryShard(stream *spread.Stream, shard *wire.Shard, from int) {
+	if !r.Carrier.HasRiders() {
 		return
 	}
-	if m, helper := h.Round.Block.Stream().Carry(shard.Of.Number, shard.Index); m != nil {
+	if m, helper := stream.Carry(shard.Of.Number, shard.Index); m != nil {
 		if from != helper {
 			from = carry.Nobody
 		}
@@ -95,11 +101,11 @@ func (r *Router) CarryShard(h *height.Height, shard *wire.Shard, from int) {
 }
 
 // Deal sends a part of this leader's block. Its own riders get every shard, since no helper sends one back to it.
-func (r *Router) Deal(h *height.Height, letters []outbox.Letter) {
+func (r *Router) Deal(stream *spread.Stream, letters []outbox.Letter) {
 	r.Out.Post(letters...)
 	for _, letter := range letters {
 		if shard := letter.Message.Shard; shard != nil {
-			r.CarryShard(h, shard, int(shard.Of.Shards[shard.Index].Helper))
+			r.carryShard(stream, shard, int(shard.Of.Shards[shard.Index].Helper))
 		}
 	}
 }

@@ -17,6 +17,15 @@ const (
 	txsAtStep = 260_000
 )
 
+// replayCost is for how many transactions a block counts. Quick blocks are so many that even nearly empty ones slow a restart.
+func replayCost(txs uint64, isQuick bool) uint64 {
+	const leastOfQuick = 100
+	if isQuick {
+		return max(txs, leastOfQuick)
+	}
+	return txs
+}
+
 // isDue reports whether to take a snapshot at a height, so many transactions after the last. That depends
 // only on the blocks, so all nodes hold the same snapshots, and a new one can fetch chunks from many.
 func isDue(height uint64, slot uint8, txs, fixedStep uint64) bool {

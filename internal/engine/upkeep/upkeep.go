@@ -161,7 +161,7 @@ func (k *Keeper) AfterBlock(machine *ledger.Machine, executed *ledger.Executed, 
 			k.noteHorizon(&delivery.Packet.Header)
 		}
 	}
-	k.txs += uint64(header.TxCount)
+	k.txs += replayCost(uint64(header.TxCount), machine.Head().IsQuick())
 	// A node that starts from a full block has all that it needs to end the next turn.
 	head := machine.Head()
 	if due := !head.IsQuick() && isDue(head.Turn(), k.Genesis.Slot, k.txs, k.SnapshotStep); machine.State().IsOnDisk() {

@@ -126,7 +126,8 @@ var quickBugs = []bug{
 	{"helpers pass nothing on early", "internal/engine/ahead/ahead.go", "m.Shard != nil && m.Shard.PassOn &&", "false &&"},
 	{"attendance is the parent's", "internal/engine/verify/verify.go", "parent.Head.FullSigners()", "parent.Head.Signers"},
 	{"maturity counts quick blocks", "internal/crosschain/consumer/maturity.go", "b.Height-m.Height", "b.Number-m.Height"},
-	{"full machines keep quick blocks", "internal/engine/propose/gap.go", "busyShare*(p.Pace.Cycle()-distance)", "0*distance"},
+	{"full machines keep quick blocks", "internal/engine/propose/gap.go", "busyShare = 3", "busyShare = 0"},
+	{"a rider holds its carrier back", "internal/engine/propose/quick.go", "h.IsHistory() ||", "h.IsHistory() || p.Router.Carrier.HasRiders() ||"},
 }
 
 func TestPlantedQuickBugsAreCaught(t *testing.T) {

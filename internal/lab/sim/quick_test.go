@@ -122,9 +122,8 @@ func TestALeaderThatFreezesWithinItsTurnCostsOneWait(t *testing.T) {
 	}
 }
 
-// The cheat sends empty quick blocks, each just in time, and never a full one.
-func TestALeaderCannotDragItsTurnOut(t *testing.T) {
-	t.Parallel()
+// newDraggingScript has a cheat that sends empty quick blocks, each just in time and stamped so far ahead, and never a full one.
+func newDraggingScript(t *testing.T, ahead chain.Duration) (script, *chronicle) {
 	s := newScript(t, withCheat(quickPlan(4), mute))
 	c, cheat := s.ledgers[1], s.validators[3]
 	n, dealt := cheat.nodes[c.genesis.Ledger], chain.Position{}
@@ -137,7 +136,7 @@ func TestALeaderCannotDragItsTurnOut(t *testing.T) {
 			return
 		}
 		dealt = at
-		contents := wire.Contents{Opening: &wire.Opening{Time: s.trueTime()}}
+		contents := wire.Contents{Opening: &wire.Opening{Time: s.trueTime().Add(ahead)}}
 		for _, e := range n.process.ends {
 			e.post(&wire.Message{Part: &wire.BlockPart{Position: at, Whole: contents.Encode(nil)}})
 			e.post(&wire.Message{Proposal: &wire.Proposal{
@@ -145,6 +144,36 @@ func TestALeaderCannotDragItsTurnOut(t *testing.T) {
 			}})
 		}
 	})
+	return s, c
+}
+
+func TestAQuickLedgerRefusesAnOutlineFromTheFuture(t *testing.T) {
+	t.Parallel()
+	s, c := newDraggingScript(t, 3*chain.Second)
+	s.turns(c, 30)
+	require.Zero(t, s.counts.Reached[quickBlock])
+}
+
+// Anyone may ask for a ride, and among many validators somebody nearly always has one.
+func TestAQuickLedgersLeadersGoAheadThoughTheyHaveRiders(t *testing.T) {
+	t.Parallel()
+	p := withCheat(quickPlan(4), mute)
+	p.latency = 120 * time.Millisecond
+	s, c, _ := newBusyScript(t, p)
+	s.every(500*time.Millisecond, func() {
+		for _, e := range s.validators[3].nodes[c.genesis.Ledger].process.ends {
+			e.post(&wire.Message{Ride: &wire.Ride{Position: chain.Position{Height: c.height() + 1}, Hears: []byte{0}}})
+		}
+	})
+	s.turns(c, 3)
+	before := s.counts.Reached[blockAhead]
+	s.turns(c, 12)
+	require.Greater(t, s.counts.Reached[blockAhead], before)
+}
+
+func TestALeaderCannotDragItsTurnOut(t *testing.T) {
+	t.Parallel()
+	s, c := newDraggingScript(t, 0)
 	s.turns(c, 30)
 	require.Positive(t, s.counts.Reached[quickBlock])
 	for turn := c.newest().lastFull().turn; turn > 12; turn-- {
