@@ -235,11 +235,11 @@ func TestAWipedValidatorRejoinsAQuickLedgerFromASnapshot(t *testing.T) {
 	s.recovers()
 }
 
-func sitQuick(t *testing.T, x Exam, gap chain.Duration, faults string) PhaseReport {
+func sitQuick(t *testing.T, x Exam, faults string) PhaseReport {
 	if testing.Short() {
 		t.Skip("an exam takes several seconds")
 	}
-	x.Seed, x.BlockGap, x.Schedule = 1, gap, must(schedule.Parse(faults))
+	x.Seed, x.BlockGap, x.Schedule = 1, 70, must(schedule.Parse(faults))
 	report, err := x.Run(t.Context(), nil)
 	require.NoError(t, err)
 	return report.Phases[len(report.Phases)-1]
@@ -247,7 +247,7 @@ func sitQuick(t *testing.T, x Exam, gap chain.Duration, faults string) PhaseRepo
 
 func TestFastPathQuickBlocksHalveTheWaitInEveryRegion(t *testing.T) {
 	t.Parallel()
-	calm := sitQuick(t, DefaultExam(), 70, "phase calm 15s")
+	calm := sitQuick(t, DefaultExam(), "phase calm 15s")
 	for _, region := range calm.Regions {
 		require.Less(t, region.P99Ms, uint64(560))
 	}
@@ -257,9 +257,11 @@ func TestFastPathFullMachinesGiveUpQuickBlocks(t *testing.T) {
 	t.Parallel()
 	x := DefaultExam()
 	x.Cores, x.Rate, x.Scale, x.Impatient = 1, 300, 100, true
-	require.Less(t, sitQuick(t, x, 70, "phase fits 6s\nphase full 12s\nat 0s for 18s cpu-limit all 0.1").BlocksASecond, 1.6)
+	require.Less(t, sitQuick(t, x, "phase fits 6s\nphase full 12s\nat 0s for 18s cpu-limit all 0.1").BlocksASecond, 1.6)
+	// These could make nearly three, and would then have no time for anything else.
+	require.Less(t, sitQuick(t, x, "phase fits 6s\nphase full 12s\nat 0s for 18s cpu-limit all 0.14").BlocksASecond, 2.3)
 	x.Cores, x.UplinkMbit = 4, 8
-	full := sitQuick(t, x, 70, "phase fits 6s\nphase full 12s\nat 3s for 15s burst quill 12000")
+	full := sitQuick(t, x, "phase fits 6s\nphase full 12s\nat 3s for 15s burst quill 12000")
 	require.Less(t, full.BlocksASecond, 1.3)
 	require.Greater(t, full.Saved, 2000)
 }
