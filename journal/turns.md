@@ -77,6 +77,7 @@ A leader that freezes in its turn first cost up to 1,407 ms, since the next roun
 | --- | --- |
 | Parts name recent senders by referring to the parent block. Parts that were sent ahead meant another parent, and made invalid blocks | They refer to nothing |
 | The limit on a turn's length went by a due time that moved with each block, so a leader could keep its turn for 6 s | It goes by the turn's place on the grid |
+| A helper's duty to pass shards on was bounded for each block, so a leader could use it 28 times in a turn | It is bounded for the turn, with one more shard for each block |
 | The measured cycle was never less than the gap, which tripled the gap on a local network | It is measured from the outline to the save |
 | The count of quick blocks is stored beside the version of the rules, and the TypeScript client read both as the version | It reads only the version. A test runs it against a quick ledger |
 | A vote that ended the term made an honest leader's next block invalid, and peers logged a warning | They skip that round quietly |
