@@ -145,6 +145,35 @@ func TestAfterALeaderThatWasOnlyLateTheNextIsNotSought(t *testing.T) {
 	require.Equal(t, map[uint64]int{12: carry.AskedAtOnce}, seeks)
 }
 
+func TestAValidatorThatStillWaitsJoinsAThirdThatACollectorShowsIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 12)
+	at := chain.Position{Height: firstRound.Height, Round: 1}
+	c.slow, c.loses = true, func(letter, *wire.Message) bool { return true }
+	collector, waiting := c.leaderOf(2), c.anyBut(c.leadersUpTo(5)...)
+	c.skipTo(at)
+	for _, from := range slices.DeleteFunc(c.allBut(collector), func(index int) bool { return index == waiting.index })[:5] {
+		require.NoError(t, collector.hear(from, &wire.Message{Vote: &wire.Vote{Vote: c.vote(from, chain.Statement{Kind: chain.KindSkip, Position: at})}}))
+	}
+	var proof *chain.Certificate
+	c.loses = func(l letter, message *wire.Message) bool {
+		if l.to == waiting.index && message.Skips != nil {
+			proof = message.Skips
+		}
+		return true
+	}
+	c.until(func() bool {
+		require.False(t, waiting.isCasting(chain.KindSkip))
+		return proof != nil
+	})
+	proof.Signatures[0][0]++
+	require.Error(t, waiting.hear(c.anyBut(collector, waiting).index, &wire.Message{Skips: proof}))
+	require.False(t, waiting.isCasting(chain.KindSkip))
+	proof.Signatures[0][0]--
+	require.NoError(t, waiting.hear(collector.index, &wire.Message{Skips: proof}))
+	require.True(t, waiting.isCasting(chain.KindSkip))
+}
+
 func TestAMuteLeaderKeepsItsTurnThoughItsMachineAcknowledges(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7)

@@ -108,7 +108,12 @@ func (s *search) relied() sign {
 // Enter starts a round, and returns the letters that renew or end the rides.
 func (r *Rider) Enter(position chain.Position, leader int, now time.Duration) (letters []outbox.Letter) {
 	s := &r.search
-	if r.Via() != nil {
+	switch keepsLeading := r.Pace.Gap() > 0 && position.Round == 0 && r.keyOf(leader) == s.leaderKey; {
+	case r.Via() == nil:
+	case keepsLeading || s.relied() != nothing:
+		// A block may be final before TCP has sent one lost word again. Only a leader that stays out of reach proves a cut.
+		s.via.neededUntil = max(s.via.neededUntil, now+r.Pace.Period())
+	default:
 		s.via.neededUntil = now + rideLasts*r.Pace.Period()
 		r.cutUntil = s.via.neededUntil
 	}
@@ -300,6 +305,9 @@ func (r *Rider) Presence(seat int, now time.Duration) (_ consensus.Presence, qui
 	}
 	return r.Peers.Presence(seat)
 }
+
+// IsUnheard reports whether the path to the round's leader was broken when it was last looked at.
+func (r *Rider) IsUnheard() bool { return r.search.isUnheard }
 
 // MayLead reports whether a seat's turn would be waited for.
 func (r *Rider) MayLead(seat int, now time.Duration) bool {

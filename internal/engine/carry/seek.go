@@ -23,7 +23,11 @@ type Expected struct {
 func (r *Rider) Seek(expected Expected, alarm *pace.Alarm) []outbox.Letter {
 	s, slack := &r.search, r.Pace.Patience()/4
 	if s.isUnheard || alarm.Now >= s.checkAt {
-		s.isUnheard, s.checkAt = r.Peers.IsPathBroken(s.leader), alarm.Now+slack/2
+		was := s.isUnheard
+		if s.isUnheard, s.checkAt = r.Peers.IsPathBroken(s.leader), alarm.Now+slack/2; s.isUnheard && !was {
+			// The voter has had its turn, and goes by this too.
+			alarm.Set(alarm.Now)
+		}
 	}
 	if s.via != nil && r.Via() == nil && alarm.Now >= r.cutUntil {
 		// The leader's own link has caught up, so it was only slow.

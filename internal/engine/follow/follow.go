@@ -83,6 +83,7 @@ func (f *Follower) OnPart(h *height.Height, p *peerset.Peer, word *wire.BlockPar
 func (f *Follower) Advance(h *height.Height, alarm *pace.Alarm) {
 	if h.Final() == nil {
 		f.Out.Post(h.Round.Route.AskOthers(alarm)...)
+		f.Router.UrgeSkips(h, alarm)
 		f.seek(h, alarm)
 	}
 	block := h.Round.Block

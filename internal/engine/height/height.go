@@ -84,6 +84,8 @@ type Round struct {
 	FirstSkip, GivesUpAt time.Duration
 	// Stuck means that this validator has had to repeat its skip.
 	Stuck bool
+	// UrgeAt is when this collector shows its skips to those whose own are missing. It is 0 until a third has skipped.
+	UrgeAt time.Duration
 
 	// putOff is a prepare certificate that came without its block, past voted.KeptRounds.
 	putOff *chain.Certificate
@@ -107,6 +109,12 @@ func (h *Height) Skip() chain.Statement {
 func (h *Height) HasSkipped(seat int) bool {
 	_, skipped := h.Tally.Vote(h.Skip(), seat)
 	return skipped
+}
+
+// IsAbsent reports whether the newest record of attendance leaves a seat out.
+func (h *Height) IsAbsent(seat int) bool {
+	_, isAbsent := slices.BinarySearch(h.Parent.Absent, h.Member(seat).Name)
+	return isAbsent
 }
 
 // ComingRounds is how many later rounds' leaders collect a round's skips. With 30% of the power down, all four are

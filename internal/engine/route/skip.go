@@ -6,6 +6,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/outbox"
+	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/wire"
 )
@@ -31,7 +32,7 @@ func (r *Router) skipCollectors(h *height.Height) (seats []int) {
 	}
 	for ahead := uint32(1); ahead <= rounds || live < liveCollectors && ahead <= farthestCollector; ahead++ {
 		if seat := h.Schedule.Leader(h.Round.Round + ahead); !slices.Contains(seats, seat) {
-			if seats = append(seats, seat); r.Rider.MayLead(seat, r.Uptime()) {
+			if seats = append(seats, seat); r.Rider.MayLead(seat, r.Uptime()) && !h.IsAbsent(seat) {
 				live++
 			}
 		}
@@ -42,7 +43,7 @@ func (r *Router) skipCollectors(h *height.Height) (seats []int) {
 // SkipAudience returns who gets this validator's skip of the round of h. The round's leader does too, so that it
 // gives up once a third has. Leaders send their own to everyone, which shows who of them is alive.
 func (r *Router) SkipAudience(h *height.Height) peerset.Audience {
-	if !h.Round.Stuck && (h.Leads() || slices.Contains(h.ComingLeaders(), h.Self) || wire.SkipsGoToAll(h.Parent.Rules)) {
+	if !h.Round.Stuck && (h.Leads() || slices.Contains(r.skipCollectors(h), h.Self) || wire.SkipsGoToAll(h.Parent.Rules)) {
 		return r.Peers.Everyone()
 	}
 	seats := append(r.skipCollectors(h), h.Leader())
@@ -61,6 +62,22 @@ func (r *Router) BriefNextLeader(h *height.Height) {
 func (r *Router) SendSkip(h *height.Height, to peerset.Audience, skip *wire.Vote) {
 	r.Out.Send(outbox.Vote, to, &wire.Message{Vote: skip})
 	r.sendRound(h, skip.Vote, 0, h.ComingLeaders()...)
+}
+
+// UrgeSkips has a collector show its skips, once, to those who are still waiting well after a third has given up. Only
+// collectors see that third. With another third away, the round would otherwise last as long as the most patient validator waits.
+func (r *Router) UrgeSkips(h *height.Height, alarm *pace.Alarm) {
+	round := h.Round
+	if round.UrgeAt == 0 && h.Self >= 0 && h.Set.IsOverThird(h.Tally.Power(h.Skip())) && h.HasSkipped(h.Self) {
+		round.UrgeAt = alarm.Now + r.Pace.Patience()/2
+	}
+	if round.UrgeAt == 0 || !alarm.Reached(round.UrgeAt) {
+		return
+	}
+	if round.UrgeAt = pace.Never; !wire.SkipsGoToAll(h.Parent.Rules) && slices.Contains(r.skipCollectors(h), h.Self) {
+		waiting := r.Peers.Seats(func(seat int) bool { return !h.HasSkipped(seat) && !r.Peers.IsPathBroken(seat) })
+		r.Out.Send(outbox.Vote, waiting, &wire.Message{Skips: h.Tally.Attendance(&chain.Certificate{Statement: h.Skip()})})
+	}
 }
 
 // tellsAll reports whether everyone counts on this validator for a certificate that ends the round of h.

@@ -94,6 +94,28 @@ func (v *Voter) collect(h *height.Height, statement chain.Statement) {
 	}
 }
 
+// OnSkips takes a collector's proof that a third has given up the round, unless that is no news. An error means that it is forged.
+func (v *Voter) OnSkips(h *height.Height, p *peerset.Peer, skips *chain.Certificate) error {
+	isNews := skips.Statement == h.Skip() && !h.Signed(chain.KindSkip) && !h.Set.IsOverThird(h.Tally.Power(h.Skip()))
+	if !isNews || p.Seat < 0 || !v.Affords(p, peerset.CostOfAnswer+peerset.CostOfCheck*time.Duration(len(skips.Signatures))) {
+		return nil
+	}
+	var all []chain.Signed
+	digest := skips.Digest(v.Domain)
+	for vote := range skips.Votes() {
+		if int(vote.Signer) >= h.Set.Len() {
+			return fmt.Errorf("a skip names validator %d of a set of %d", vote.Signer, h.Set.Len())
+		}
+		all = append(all, chain.Signed{Key: h.Member(int(vote.Signer)).Key, Digest: digest, Signature: vote.Signature})
+	}
+	if bad := v.Verifier.Votes(all); len(bad) > 0 {
+		return fmt.Errorf("%d of a collector's skips are forged", len(bad))
+	}
+	h.Tally.AddCertificate(skips)
+	v.count(h, skips.Statement, p.HeardAt)
+	return nil
+}
+
 // OnCertificate takes a peer's certificate, if it is of h. An error means that it is forged.
 func (v *Voter) OnCertificate(h *height.Height, p *peerset.Peer, certificate *chain.Certificate) error {
 	if certificate.Kind != chain.KindSkip && h.Needs(certificate.Statement) {

@@ -7,6 +7,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/consensus"
 	"harbor/internal/engine/height"
+	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/roundblock"
 )
 
@@ -68,6 +69,7 @@ func halfSkips(h *height.Height) bool {
 	if h.Leads() || slices.Contains(leaders, h.Self) {
 		return false
 	}
+	leaders = slices.DeleteFunc(leaders, func(seat int) bool { return h.IsAbsent(seat) && !h.HasSkipped(seat) })
 	all := len(leaders)
 	return 2*len(slices.DeleteFunc(leaders, h.HasSkipped)) < all
 }
@@ -82,5 +84,20 @@ func (v *Voter) leaderPresence(h *height.Height, now time.Duration) (_ consensus
 	if leader != h.Self && h.HasSkipped(leader) || withholds {
 		return consensus.Gone, 0
 	}
-	return v.Rider.Presence(leader, now)
+	presence, quietSince := v.Rider.Presence(leader, now)
+	if presence == consensus.Present && v.owesGreeting(h) {
+		begun, _ := h.Expects(v.Rider.TripTo(leader)/2, 0)
+		return consensus.Quiet, begun
+	}
+	return presence, quietSince
+}
+
+// owesGreeting reports whether the leader has shown no sign of life in its round, nor in the last blocks. One block
+// suffices only if the path to it is broken, since that block's leader may have left it out on purpose.
+func (v *Voter) owesGreeting(h *height.Height) bool {
+	missed := v.Tallies.Missed(h.Member(h.Leader()).Name)
+	greets := v.Pace.Greets() && (h.Round.Round > 0 || !h.Parent.IsQuick())
+	hasSpoken := func(p *peerset.Peer) bool { return p.HeardAt >= h.BegunAt }
+	return greets && h.Round.Block.Stream().HeardAt == 0 && !h.Leads() &&
+		(missed > 1 || missed == 1 && v.Rider.IsUnheard()) && !slices.ContainsFunc(v.Peers.At(h.Leader()), hasSpoken)
 }

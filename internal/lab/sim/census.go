@@ -31,7 +31,7 @@ func (c *census) count(m *wire.Message, linkedAt, now time.Duration) {
 		return
 	case m.Vote != nil && m.Vote.Vote.Kind == chain.KindSkip:
 		kind = skipsSent
-	case m.Certificate != nil:
+	case m.Certificate != nil || m.Skips != nil:
 		kind = certificatesSent
 	case m.Status != nil || m.Spare != nil:
 		kind = statusesSent

@@ -61,6 +61,9 @@ type Message struct {
 	Demand *Credit `codec:"added"`
 	Credit *Credit `codec:"added"`
 	Probe  *Probe  `codec:"added"`
+
+	// Skips has the form of a certificate, but holds skips of only over a third of the power.
+	Skips *chain.Certificate `codec:"added"`
 }
 
 // Spare asks for no parts of new blocks for two seconds. The sender is so far behind that it fetches those blocks.

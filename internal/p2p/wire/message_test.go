@@ -75,6 +75,7 @@ func samples() []*Message {
 		{Demand: &Credit{Height: 84, Bytes: 85, Backlog: true}},
 		{Credit: &Credit{Height: 86, Bytes: 87}},
 		{Probe: &Probe{Number: 88, IsAnswer: true, Padding: []byte{89}}},
+		{Skips: &chain.Certificate{Statement: chain.Statement{Kind: chain.KindSkip, Position: position}, Signers: []byte{1}, Signatures: []chain.Signature{{90}}}},
 	}
 }
 
