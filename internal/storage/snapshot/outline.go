@@ -31,9 +31,7 @@ func (o *Outline) Chunk(v *state.Version, index int) (chunk []byte, err error) {
 		return nil, err
 	}
 	err = v.Catch(func() error {
-		for _, chunk = range v.SpansFrom(o.manifest.span(index).First, chunkBytes) {
-			break
-		}
+		chunk = v.ProofFrom(o.manifest.span(index).First, chunkBytes)
 		return nil
 	})
 	return chunk, err

@@ -120,6 +120,14 @@ func (s *scratch) open(b *base, stub leaf) error {
 	return b.report(err)
 }
 
+// openUnhashed is open without the check. The trie then has no hashes.
+func (s *scratch) openUnhashed(b *base, stub leaf) (err error) {
+	s.opened, s.page, err = b.find(stub, &s.buffer)
+	s.arena.empty()
+	s.view = view{&s.arena.pages, s.arena.plant(s.opened)}
+	return b.report(err)
+}
+
 // order has the disk fetch the pages of those stubs of a run that stand for at least so many bytes of proof.
 func (b *base) order(r run, leastBytes int) {
 	order := b.edition.Order()

@@ -140,6 +140,9 @@ func TestATreeOnDiskGivesTheAnswersProofsAndChunksOfOneInMemory(t *testing.T) {
 				size := rapid.IntRange(1, 3000).Draw(t, "chunk")
 				require.Equal(t, chunksOf(whole, size), chunksOf(paged, size))
 				require.Equal(t, spansOf(whole, size), slices.Collect(paged.Cuts(size)))
+				for span, proof := range whole.Spans(size) {
+					require.Equal(t, string(proof), string(paged.ProofFrom(span.First, size)))
+				}
 				paged.Release()
 				draft := tree.Draft()
 				require.Equal(t, want, modelOf(draft.Skim))

@@ -15,47 +15,58 @@ type Span struct{ First, Next []byte }
 // Spans cuts the state into consecutive spans and yields each with its proof, which is valid until
 // the next is yielded. A span ends with the entry that takes its proof to size bytes, so the cuts
 // depend on the content alone. There is always at least one span.
-func (v *Version) Spans(size int) iter.Seq2[Span, []byte] { return v.SpansFrom(nil, size) }
+func (v *Version) Spans(size int) iter.Seq2[Span, []byte] {
+	return func(yield func(Span, []byte) bool) { v.cutter(size, checked).run(nil, yield) }
+}
 
-// SpansFrom is Spans from the one that starts at first.
-func (v *Version) SpansFrom(first []byte, size int) iter.Seq2[Span, []byte] {
-	return func(yield func(Span, []byte) bool) { v.cutter(size).run(first, yield) }
+// ProofFrom returns the proof of the one of Spans that starts at first. It is for a reader who will verify it, so
+// most pages are checked only by their checksums.
+func (v *Version) ProofFrom(first []byte, size int) []byte {
+	c := v.cutter(size, copied)
+	c.run(first, func(Span, []byte) bool { return false })
+	return c.proof
 }
 
 // Cuts yields the spans that Spans would, without their proofs. It reads only the pages in which they meet.
 func (v *Version) Cuts(size int) iter.Seq[Span] {
 	return func(yield func(Span) bool) {
-		c := v.cutter(size)
-		c.onlyMeasures = true
-		c.run(nil, func(span Span, _ []byte) bool { return yield(span) })
+		v.cutter(size, skipped).run(nil, func(span Span, _ []byte) bool { return yield(span) })
 	}
 }
 
 // A cutter writes the proof of one span: its entries, then the leaf of Next, and all else pruned.
 type cutter struct {
-	view   *view
-	reader reader
-	size   int
-	span   Span
-	proof  []byte
-	full   bool
-	// A cutter that onlyMeasures leaves whole pages out of the proof, and adds up their bytes in skipped.
-	onlyMeasures bool
-	skipped      int
+	view         *view
+	reader       reader
+	size         int
+	span         Span
+	proof        []byte
+	full         bool
+	inner        treatment
+	skippedBytes int
 	// pages holds the last that was opened at each depth, since the next span starts where this one ends.
-	pages []*scratch
+	pages []openPage
 	depth int
 	// The lists in which prefetch gathers nodes.
 	branches, leaves []ref
 }
 
-func (v *Version) cutter(size int) *cutter {
-	return &cutter{view: &v.held().view, reader: v.reader(nil), size: size}
+// A treatment is what a cutter does with a page that lies wholly within a span. The proof has no hash of such a page.
+type treatment int
+
+const (
+	checked treatment = iota
+	copied
+	skipped
+)
+
+func (v *Version) cutter(size int, inner treatment) *cutter {
+	return &cutter{view: &v.held().view, reader: v.reader(nil), size: size, inner: inner}
 }
 
 func (c *cutter) run(first []byte, yield func(Span, []byte) bool) {
 	for more := true; more; first = c.span.Next {
-		c.span, c.proof, c.skipped, c.full = Span{First: first}, c.proof[:0], 0, false
+		c.span, c.proof, c.skippedBytes, c.full = Span{First: first}, c.proof[:0], 0, false
 		if c.view.root != none {
 			c.cut(c.view.root, 0, true)
 		}
@@ -91,34 +102,65 @@ func (c *cutter) cut(node ref, fetched int, atEdge bool) {
 		c.proof, c.span.Next = c.view.appendLeaf(c.proof, node, false), bytes.Clone(c.view.leaf(node).key())
 	default:
 		c.proof = c.view.appendLeaf(c.proof, node, true)
-		c.full = len(c.proof)+c.skipped >= c.size
+		c.full = c.room() <= 0
 	}
 }
+
+func (c *cutter) room() int { return c.size - len(c.proof) - c.skippedBytes }
 
 func (c *cutter) cutBelow(stub leaf, atEdge bool) {
-	if c.onlyMeasures && !atEdge && len(c.proof)+c.skipped+stub.proofBytes() < c.size {
-		c.skipped += stub.proofBytes()
+	isInner := !atEdge && stub.proofBytes() < c.room()
+	if isInner && c.inner == skipped {
+		c.skippedBytes += stub.proofBytes()
 		return
 	}
-	outer := c.view
-	c.view = &c.open(stub).view
-	c.depth++
+	if c.depth == len(c.pages) {
+		c.pages = append(c.pages, openPage{scratch: newScratch()})
+	}
+	outer, page := c.view, &c.pages[c.depth]
+	if hash := stub.stubHash(); page.hash != hash {
+		open := page.open
+		if isInner && c.inner == copied {
+			open = page.openUnhashed
+		}
+		c.reader.fuse.must(open(c.reader.base, stub))
+		page.hash = hash
+		c.orderBelow(page.opened)
+	}
+	c.view, c.depth = &page.view, c.depth+1
 	c.cut(c.view.root, int(endPosition), atEdge)
-	c.depth--
-	c.view = outer
+	c.view, c.depth = outer, c.depth-1
 }
 
-func (c *cutter) open(stub leaf) *scratch {
-	if c.depth == len(c.pages) {
-		c.pages = append(c.pages, newScratch())
-	} else if last := c.pages[c.depth]; last.hashOf(last.root) == stub.stubHash() {
-		return last
+type openPage struct {
+	*scratch
+	hash chain.Hash
+}
+
+// orderBelow has the disk fetch those of a page's children that the cutter is likely to open.
+func (c *cutter) orderBelow(page run) {
+	switch c.inner {
+	case checked:
+		c.reader.base.order(page, 0)
+	case copied:
+		c.reader.base.order(page.from(c.span.First, c.room()), 0)
+	case skipped:
+		c.reader.base.order(page, c.size/2)
 	}
-	page := c.pages[c.depth]
-	c.reader.fuse.must(page.open(c.reader.base, stub))
-	// A cut will most likely fall in whatever stands for over half a span.
-	c.reader.base.order(page.opened, count(c.onlyMeasures)*c.size/2)
-	return page
+}
+
+// from returns about those leaves that hold so many bytes of proof from a key on.
+func (r run) from(key []byte, proofBytes int) run {
+	start, end := 0, 0
+	for l := range r.leaves {
+		if bytes.Compare(l.key(), key) <= 0 {
+			start = end
+		} else if proofBytes -= l.proofBytes(); proofBytes < -l.proofBytes() {
+			break
+		}
+		end += len(l)
+	}
+	return r[start:end]
 }
 
 // A subtree of about 2^smallLevels leaves is fetched whole, but never more than mostFetched branches.
