@@ -92,7 +92,14 @@ func runHistory(t *testing.T, tree *state.Tree) model {
 	h := history{t, rand.New(rand.NewPCG(1, 2)), keysThatShareTags(4)}
 	committed := model{}
 	var readers sync.WaitGroup
-	for block := range 24 {
+	const blocks = 24
+	begun := make(chan *state.Checkpoint, blocks)
+	readers.Go(func() {
+		for checkpoint := range begun {
+			assert.NoError(t, checkpoint.Write(nil))
+		}
+	})
+	for block := range blocks {
 		draft, want := tree.Draft(), maps.Clone(committed)
 		for range 3 {
 			version, before := tree.Pin(), committed
@@ -117,9 +124,10 @@ func runHistory(t *testing.T, tree *state.Tree) model {
 		}
 		require.Equal(t, committed.root(), tree.Root())
 		if checkpoint, err := tree.Checkpoint(); err == nil {
-			readers.Go(func() { assert.NoError(t, checkpoint.Write(nil)) })
+			begun <- checkpoint
 		}
 	}
+	close(begun)
 	readers.Wait()
 	requireNoLeak(t, tree)
 	return committed
