@@ -126,6 +126,9 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [fee-credit](fee-credit.md) | A sponsor pays a player's fees in advance, as credit |
 | [shared-queue-name](shared-queue-name.md) | A program refuses to start if an application has two collections with one name |
 | [sandbox](sandbox.md) | A builder's code can run as metered WebAssembly, whose memory is reset after each call |
+| [launch-by-module](launch-by-module.md) | A ledger's state names its module, and every validator keeps every version |
+| [bounding-a-module](bounding-a-module.md) | A call pays for the memory and the code that it touches, so that fuel bounds time |
+| [confining-a-node](confining-a-node.md) | Landlock and a filter of system calls keep a builder's code from the keys |
 
 ### Storage
 

@@ -1,5 +1,7 @@
 # A handler that recurses without end kills the nodes that run it
 
+**This is only about native programs.** In [a module](launch-by-module.md), such a transaction fails and pays its fee.
+
 **Open, and narrowed.** Found by looking for [a query's fault](bug-recursive-query-kills-ledger.md) elsewhere.
 
 **How it shows.** An operation's handler calls itself for ever, and neither touches the state nor calls `Spend`. The process that runs it dies with Go's stack overflow.

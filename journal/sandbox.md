@@ -1,5 +1,7 @@
 # Running a stranger's application in a sandbox
 
+**Since this entry,** ledgers [launch from modules](launch-by-module.md), fuel [has other prices](bounding-a-module.md), and nodes [are confined](confining-a-node.md).
+
 ## The problem
 
 A builder must get every operator to install a native program, and that program can read their keys. In a trial, one transaction on such a ledger got a validator

@@ -1,0 +1,47 @@
+# Confining a node
+
+## The problem
+
+A builder's native program ran as the validator's user. [The signer](../docs/consensus.md#the-signer) took the keys out of the node, but the node could still open their files.
+A module that got past wazero could do the same. The cure had to work under `deploy/harbor.service`, which gives no privilege, namespace or control group.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A user or a service for each ledger | It needs root at each launch |
+| Namespaces, as in a container | The service forbids them, and so do several distributions |
+| The node confines itself | A hostile program would leave that out |
+| The supervisor confines one of its threads, and starts the node from it | That thread would share the node's domain, so the node could signal it or read its memory |
+| **The supervisor starts its own program, which confines itself and then becomes the node** | No code of the builder's runs first |
+
+Landlock covers files, signals and the ports that a process listens on. It does not cover a file's mode or times, another process's limits, or local sockets, so a filter of system calls forbids those.
+Changing a mode reports success and does nothing, since libraries do that to their own files.
+
+Two libraries were considered, and neither is used. go-landlock confines every thread of a running process, and brings in libcap's psx for that, where this needs one thread and three calls.
+The filter is a dozen lines of steps, which must also refuse the calls of other architectures.
+
+Linux 6.12 is required because Landlock scopes signals from there on. A filter cannot stand in, since Go signals its own threads, and a node's children have ids that are not known beforehand.
+
+## The public home
+
+A rule for a file follows the inode, and the profile is replaced every few minutes. A rule for its folder would open the keys. So confined nodes get `public/`, which has a copy of the profile and links to the public folders.
+The supervisor's watch renews that copy, and so no timer was added.
+
+Machine code is shared read-only. What the supervisor has not compiled, a node compiles into its own data folder.
+
+## A ledger that moves to a module
+
+Harbor's own applications are not confined, and a process cannot be confined afterwards from outside. So such a node stops at the block that brings a module, before it has run any of that, and the supervisor starts it again.
+That costs the ledger one restart in its life. Confining every consumer would have spared it, but then every operator on macOS or an older Linux would have had to consent.
+
+## What failed
+
+- On a devnet a founded ledger's genesis is a link out of the validator's home, so the rule for its folder did not cover it.
+- Two tests name a script under `[programs]`, which starts a program somewhere else. Opening the script's whole folder could open a user's home, so the operator names such paths in `confined_reads`.
+
+## What remains
+
+- Processor time, the disk and the number of processes have no limit, and the limit on memory is for each process. A control group would bound them all, but needs `Delegate=` and a change of the service's protections.
+- Followers are not confined.
+- The service's new lines were checked against `systemd-analyze syscall-filter`, and not run under systemd. arm64 only compiles.
