@@ -12,6 +12,8 @@ import (
 	"harbor/internal/storage/state"
 )
 
+const takeoverWithin = 5 * time.Second
+
 // newStandbyScript returns four validators whose primaries all vote.
 func newStandbyScript(t *testing.T, seed uint64, changes ...func(*plan)) script {
 	p := calmPlan(4, 1)
@@ -81,7 +83,32 @@ func TestAStandbyVotesWithinFiveSecondsAndThePrimaryGetsItsShiftBack(t *testing.
 				s.await("the primary is back", func() bool { return r.primary.votedAt > mended && r.standby.process.standsBy() })
 			}
 			t.Log("at most", longest)
-			require.Less(t, longest, 5*time.Second)
+			require.Less(t, longest, takeoverWithin)
+		})
+	}
+}
+
+func TestALedgerThatNeedsEveryVotePausesForNoMoreThanTwoTakeoversInARow(t *testing.T) {
+	for name, strike := range hostFailures {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for i := range 6 {
+				s := newStandbyScript(t, uint64(i))
+				c := s.provider()
+				host := func(index int) *remoteSigner { return s.validators[(i+index)%4].nodes[0].remote }
+				host(0).primary.kill()
+				host(0).standby.kill()
+				s.grow(c, 3)
+				strike(s, host(1).primary)
+				s.await("the first standby is on shift", func() bool { return !host(1).standby.process.standsBy() })
+				s.pass(time.Duration(i) * 500 * time.Millisecond)
+				strike(s, host(2).primary)
+				for range 6 {
+					began := s.now
+					s.grow(c, 1)
+					require.Less(t, s.now-began, 2*takeoverWithin)
+				}
+			}
 		})
 	}
 }
