@@ -27,6 +27,8 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | --- | --- |
 | [signer](signer.md) | A validator's position, votes and lock are kept apart from its node's data |
 | [signer-in-the-supervisor](signer-in-the-supervisor.md) | The supervisor runs each signer, and a missing record counts as a lost one |
+| [remote-signer](remote-signer.md) | A signer on its own machine knows its hosts by pinned keys, and reads the provider for itself |
+| [shifts](shifts.md) | The signer chooses which host signs, and a takeover is a restart that keeps the state |
 | [signer-knows-a-copy](signer-knows-a-copy.md) | A record tells a restore from a restart by its file's identity and times |
 | [forgotten-votes](forgotten-votes.md) | An old home that looks sound is noticed by its later votes in the blocks, and without such a block it cannot be |
 | [lost-disks](lost-disks.md) | A validator that has lost its votes does not vouch for itself. The signer has since replaced this entry's marker files |

@@ -1,5 +1,7 @@
 # A failover that was given up stopped the provider for good
 
+**Superseded:** [a standby](shifts.md) has replaced failover by rotation. Without the published key, `rotate-key` now refuses unless it is forced.
+
 Found by an independent tester (a model), in the area of the operator's tools.
 
 **How it showed.** A validator that the provider needed lost its host. The operator began the manual's failover, `rotate-key` hung, and they restored the backup instead, as the manual says next. The provider resumed, saved the rotation that was still waiting, and stopped again: the new key had gone with the failover's home.

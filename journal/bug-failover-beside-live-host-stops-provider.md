@@ -1,5 +1,7 @@
 # A failover beside a live host stopped a healthy provider
 
+**Superseded:** [a standby](shifts.md) has replaced failover by rotation. Without the published key, `rotate-key` now refuses unless it is forced.
+
 Found by an independent tester (a model), who was asked to break the newest fixes to a validator's host.
 
 **How it showed.** An operator took its host for dead, though it still signed, and the provider needed its vote. `rotate-key` on the new host saw blocks, and published a key that no running node had.

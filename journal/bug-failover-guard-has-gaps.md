@@ -1,5 +1,7 @@
 # The failover guard passed over retiring ledgers and `--record`
 
+**Superseded:** [a standby](shifts.md) has replaced failover by rotation. Without the published key, `rotate-key` now refuses unless it is forced.
+
 Found by an independent tester (a model), in the area of the operator's tools, by reading. Both were then shown on real processes.
 
 **How it showed.** `rotate-key` on a new host went ahead though a retiring ledger needed the old key, which would cut short its last blocks. `rotate-key --record` published a new host's key even if the provider needed the old one.

@@ -1,5 +1,7 @@
 # A halted consumer does not resume once one validator has failed over and another has a new disk
 
+**Narrowed** by [the standby](shifts.md), which fails over with the same key. It now takes a signing key that is lost for good.
+
 **Narrowed** by [the signer](signer.md#the-known-bugs). Losing `data/` no longer causes it. It remains for a validator that loses its signer's record too.
 
 Found by an independent tester (a model), who was testing halts and the operator's tools. It is still open.

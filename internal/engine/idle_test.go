@@ -177,12 +177,12 @@ func TestAValidatorThatMovesWithOnlyItsRecordSignsAndClosesAfterAnotherHasFailed
 	require.NotEmpty(t, closingsOf(m))
 }
 
-// The halted set lacks the new key, whose holder knows nothing of what its seat has signed. So only two of the three other seats can answer.
-func TestAValidatorThatHasLostItsRecordWaitsInAHaltForAnotherThatHasLostItsKey(t *testing.T) {
+func TestAValidatorGetsANewDiskInAHaltAfterAnotherHasFailedOver(t *testing.T) {
 	c, _ := newHaltedCluster(t)
-	m, recovered := moveAfterFailover(t, c, false)
-	require.False(t, recovered())
-	require.False(t, m.Status().Signing)
+	_, recovered := moveAfterFailover(t, c, false)
+	knownbug.Expect(t, "move-after-failover-never-resumes", func(t require.TestingT) {
+		require.True(t, recovered(), "the halted set lacks the new key, so only two of the three other seats answer")
+	})
 }
 
 // The two lost records and one faulty validator may have committed a block that nobody else saw. Only a vote can end such a ledger.

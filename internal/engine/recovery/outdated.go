@@ -14,8 +14,12 @@ func (r *Recovery) FindsOutdated(h *height.Height) bool {
 	if !found {
 		return false
 	}
-	r.Log.Warn("a block holds a vote of this validator that its record lacks, so this home is not the one that signed last; "+
-		"it signs only once the other validators have answered", "height", vote.Height)
+	if r.Seat.TakesShifts {
+		r.Log.Info("a block holds a vote from another of this validator's hosts", "height", vote.Height)
+	} else {
+		r.Log.Warn("a block holds a vote of this validator that its record lacks, so this home is not the one that signed last; "+
+			"it signs only once the other validators have answered", "height", vote.Height)
+	}
 	r.Seat.Restart.LoseData()
 	r.Seat.Pen.Outdate(vote, h.Set)
 	for _, p := range r.Peers.All() {
