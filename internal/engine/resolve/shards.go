@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor/internal/engine/carry"
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
@@ -65,7 +66,7 @@ func (s *Search) shardSources(pulls int, now time.Duration) []*peerset.Peer {
 		sure, nearbyTurn = []*peerset.Peer{carrier}, 1
 	}
 	if pulls > 0 && pulls%2 == 0 {
-		return s.Peers.Spread(1, func(p *peerset.Peer) bool { return !slices.Contains(sure, p) })
+		return carry.Candidates(s.Peers, 1, func(p *peerset.Peer) bool { return !slices.Contains(sure, p) })
 	}
 	if nearby := s.Peers.NextNearby(now); pulls == nearbyTurn && nearby != nil {
 		return []*peerset.Peer{nearby}

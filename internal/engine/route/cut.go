@@ -116,8 +116,9 @@ func (r *Router) CarrySkip(h *height.Height) {
 	if h.Self < 0 || !h.HasSkipped(h.Self) {
 		return
 	}
-	isReached := func(seat int) bool { return !r.Peers.IsPathBroken(seat) }
-	if beyond := slices.DeleteFunc(h.ComingLeaders(), isReached); len(beyond) > 0 {
+	// One who attends no block is most likely down, and is tried only once the round is stuck.
+	needsNoCarrier := func(seat int) bool { return h.IsAbsent(seat) && !h.Round.Stuck || !r.Peers.IsPathBroken(seat) }
+	if beyond := slices.DeleteFunc(h.ComingLeaders(), needsNoCarrier); len(beyond) > 0 {
 		vote, _ := h.Tally.Vote(h.Skip(), h.Self)
 		few := carry.Candidates(r.Peers, carry.AskedAtOnce, func(p *peerset.Peer) bool { return !slices.Contains(beyond, p.Seat) })
 		r.sendOnward(h, peerset.To(few...), &wire.Vote{Vote: vote}, beyond)

@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -120,9 +121,9 @@ func (w *Watcher) OnRound(h *height.Height, afterSkip bool, now time.Duration) {
 	}
 }
 
-// OnSkipped takes this validator's own skip.
+// OnSkipped takes this validator's own skip. A broken path to one who attends no block says nothing of this node.
 func (w *Watcher) OnSkipped(h *height.Height) {
-	w.touch.Skipped(append(h.ComingLeaders(), h.Leader()), w.Uptime())
+	w.touch.Skipped(slices.DeleteFunc(append(h.ComingLeaders(), h.Leader()), h.IsAbsent), w.Uptime())
 }
 
 // OnHeard takes any message of a peer.
