@@ -95,14 +95,14 @@ func (x *execution) beginInTurn(leader, moves int) error {
 	return x.beginFull(x.body.Attendance)
 }
 
-// ErrNoQuickBlocks is for a block without attendance on a ledger whose terms allow none.
-var ErrNoQuickBlocks = errors.New("every block but the first records its parent's attendance")
+// ErrOutOfTurn is for a block whose attendance, or lack of one, might have suited another parent.
+var ErrOutOfTurn = errors.New("the block does not fit its turn")
 
 // beginQuick checks that a block without attendance may follow the head.
 func (x *execution) beginQuick(leader, moves int) error {
 	switch head := x.head; {
 	case head.MostQuickBlocks() == 0:
-		return ErrNoQuickBlocks
+		return fmt.Errorf("%w: every block but the first records its parent's attendance", ErrOutOfTurn)
 	case head.Height-head.LastFull().Height >= head.MostQuickBlocks():
 		return fmt.Errorf("a turn has at most %d quick blocks", head.MostQuickBlocks())
 	case leader != head.Schedule(0).Leader(0):
@@ -120,7 +120,7 @@ func (x *execution) beginFull(attendance *chain.Certificate) error {
 	}
 	last := x.head.LastFull()
 	if last.Height == 0 || attendance.Kind != chain.KindCommit || attendance.Height != last.Height || attendance.Block != last.Hash {
-		return errors.New("the attendance is not a commit certificate of the last full block")
+		return fmt.Errorf("%w: the attendance is not a commit certificate of the last full block", ErrOutOfTurn)
 	}
 	x.role.Attendance = &Attendance{last.Turn, last.Time, last.ProviderHeight, x.head.FullSigners(), attendance, x.leader.Name}
 	return nil

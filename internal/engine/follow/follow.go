@@ -150,8 +150,8 @@ func (f *Follower) Judge(h *height.Height) (judged bool, void error) {
 	case roundblock.Unread:
 		// It is fetched whole once it has a certificate.
 	case roundblock.Invalid:
-		// An honest leader may have sent it ahead, before the block that switched quick blocks off.
-		if errors.Is(cause, ledger.ErrNoQuickBlocks) && f.Ahead.MayBeStale(h) {
+		// An honest leader may have sent it ahead, before its parent was replaced or switched quick blocks off.
+		if errors.Is(cause, ledger.ErrOutOfTurn) && f.Ahead.MayBeStale(h) {
 			break
 		}
 		f.Log.Warn("the leader proposed an invalid block", "height", h.Number, "round", h.Round.Round,
