@@ -121,12 +121,19 @@ func TestFastPathADeadLeaderIsKnownBeforeItsBlockIsDue(t *testing.T) {
 func TestFastPathALateLeaderLosesItsTurns(t *testing.T) {
 	s, c := newSteadyScript(t, calmPlan(4, 0))
 	late, first := c.nodes[0], c.height()+1
-	// It gives every sign of life and proposes in time, but its opening comes just inside the timeout.
+	// It gives every sign of life. Its proposal comes within the patience, and its opening just before that would seem withheld.
+	var opened chain.Position
 	defer s.mesh.sieves.add(func(from, to *node, m *wire.Message) bool {
-		if from != late || m.Part == nil || len(m.Part.Whole) == 0 {
+		delay := 100 * time.Millisecond
+		switch {
+		case from != late:
+			return false
+		case m.Part != nil && len(m.Part.Whole) > 0:
+			opened, delay = m.Part.Position, 490*time.Millisecond
+		case m.Proposal == nil && (m.Part == nil || m.Part.Position != opened):
 			return false
 		}
-		s.after(550*time.Millisecond, func() { from.process.endTo(to.process.id).carry(wire.Encode(m), bulkLane) })
+		s.after(delay, func() { from.process.endTo(to.process.id).carry(wire.Encode(m), bulkLane) })
 		return true
 	})()
 	s.grow(c, 30)
