@@ -179,7 +179,7 @@ func (m *Machine) Commit(e *Executed) {
 	defer m.committing.Unlock()
 	e.draft.Commit()
 	m.recent.commit(e.saved, e.head.Time)
-	m.head, m.lastBlock = e.head, chain.BlockUse{Txs: len(e.Body.Txs), TxBytes: e.used.TxBytes - m.head.open.used.TxBytes}
+	m.head, m.lastBlock = e.head, chain.BlockUse{Txs: len(e.Body.Txs), TxBytes: e.used.TxBytes - m.head.open.used.TxBytes, Keys: e.used.Keys}
 }
 
 // TryDelivery returns the error that a block of that time would meet in applying a delivery.

@@ -129,6 +129,8 @@ func (x *execution) beginFull(attendance *chain.Certificate) error {
 // keepTurnOpen completes the head of a quick block.
 func (h *Head) keepTurnOpen(c *app.Context, parent *Head, used chain.BlockUse) {
 	h.Outcome, h.Absent, h.Rota, h.quickBlocks = parent.Outcome, parent.Absent, parent.Rota, parent.quickBlocks+1
+	// Keys are counted anew in each block. A node that restarts could not know which have been seen.
+	used.Keys = 0
 	h.open = openTurn{parent.LastFull(), parent.FullSigners(), used}
 	openTurnCell.Set(c, storedTurn{h.open.after, uint64(used.Txs), uint64(used.TxBytes), uint64(used.ResultBytes), used.Work})
 	if !parent.IsQuick() && !sameSet(h.open.signers, h.Signers) {
