@@ -214,11 +214,11 @@ func TestABurstEarnsALargerOfferWhileItStreams(t *testing.T) {
 	r.machine = Machine{Cores: 4, Ledgers: 13, Others: 0.6}
 	r.work(5, 300_000, 7*mega)
 	first, due := r.Offered(), r.now+500*time.Millisecond
-	require.InEpsilon(t, 7*mega*4/13*jobsShare, first, 0.01)
+	require.InEpsilon(t, 7*mega*2*4/13*jobsShare, first, 0.01)
 	r.Count(100_000)
 	require.Zero(t, r.Raise(due, r.now), "a calm block costs no message")
-	r.Count(700_000)
-	require.Greater(t, r.Raise(due, r.now), 3*first)
+	r.Count(1_400_000)
+	require.InEpsilon(t, 7*mega, r.Raise(due, r.now), 0.01)
 	require.Zero(t, r.Raise(due, r.now))
 }
 

@@ -92,9 +92,19 @@ func (w *Window) Offered() Rate { return w.offered }
 func (w *Window) offer(bytes int, span time.Duration) Rate {
 	perCore := w.perCore.current
 	w.granted = w.Cores(float64(bytes) / span.Seconds() / perCore)
-	w.offered, w.stale = Rate(min(perCore*w.granted*jobsShare, w.peak.current, float64(linkOffer(w.uplink.limit)))), true
+	w.offered, w.stale = Rate(min(perCore*w.cores()*jobsShare, w.peak.current, float64(linkOffer(w.uplink.limit)))), true
 	w.mostOffered = max(w.mostOffered, w.offered)
 	return w.offered
+}
+
+// cores returns how many cores fresh transactions may count on. Where ledgers share one, the Gauge has already seen part
+// of the others' work as slowness. So a share of under one core counts twice.
+func (w *Window) cores() float64 { return max(w.granted, min(2*w.granted, 1)) }
+
+// BacklogBytes is how far a backlog may fill a block with some window. When a region returns every ledger has one, so it
+// keeps to the ledger's plain share of the cores. It leaves a quarter of that too, or fresh transactions would be late.
+func (w *Window) BacklogBytes(window int) int {
+	return max(int(float64(window)*w.granted/w.cores()*3/4), min(window, leastBlockBytes))
 }
 
 // Raise returns a larger offer if the block that is streaming, due at an uptime, has both earned and

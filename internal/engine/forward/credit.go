@@ -52,8 +52,8 @@ type Grant struct {
 
 // A Vacancy is the room in a coming block.
 type Vacancy struct {
-	// Window is what the block may hold, and Held what the leader has for it already.
-	Window, Held int
+	// Window is what the block may hold, and Held what the leader has for it already. A backlog may fill it to Backlog.
+	Window, Held, Backlog int
 	// Due is the uptime at which it should be proposed.
 	Due time.Duration
 	// PartOf returns the fraction of Held that a member has brought.
@@ -138,10 +138,11 @@ func (b *Bank) Advance(from uint64, vacancy func(height uint64) Vacancy, alarm *
 // grant lets a block's room out evenly, from a period before it is due until a third of one before. All at once,
 // the forwards would queue in front of the parent's votes. Short periods count as two long round trips.
 //
-// A backlog gets the room that fresh transactions leave, and always an eighth.
+// A backlog gets what fresh transactions leave of its part, and always an eighth.
 func (b *Bank) grant(grants []Grant, height uint64, v Vacancy, now time.Duration) []Grant {
 	period := max(b.Pace.Period(), 2*pace.LongestTrip)
-	open := int(float64(v.Window) * min(1.5*(now-v.Due+period).Seconds()/period.Seconds(), 1))
+	opened := min(1.5*(now-v.Due+period).Seconds()/period.Seconds(), 1)
+	open := int(opened * float64(v.Window))
 	accounts := slices.DeleteFunc(slices.Clone(b.accounts), func(a *account) bool { return a.height != height })
 	if hoarded(accounts, v, now) > v.Window/8 {
 		grants = reward(grants, accounts, v, open-v.Held, now)
@@ -163,7 +164,7 @@ func (b *Bank) grant(grants []Grant, height uint64, v Vacancy, now time.Duration
 	}
 	// The leader takes fresh transactions first, so a backlog keeps only its eighth from them.
 	grants, given := share(grants, fresh, open-taken+max(byBacklog-open/mempool.BacklogShare, 0), v.Window/4, now)
-	grants, _ = share(grants, backlog, max(open-taken-given, open/mempool.BacklogShare-byBacklog), v.Window/16, now)
+	grants, _ = share(grants, backlog, max(int(opened*float64(v.Backlog))-taken-given, open/mempool.BacklogShare-byBacklog), v.Window/16, now)
 	return grants
 }
 

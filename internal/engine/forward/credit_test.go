@@ -31,7 +31,7 @@ func lead(askers ...*asker) (held int) {
 		b.OnDemand(&a.Peer, chain.PublicKey{byte(i)}, wire.Credit{Height: 1, Bytes: 1 << 31, Backlog: a.isBacklog}, 1)
 	}
 	partOf := func(owner chain.PublicKey) float64 { return float64(askers[owner[0]].sent) / float64(max(held, 1)) }
-	vacancy := func(uint64) Vacancy { return Vacancy{Window: window, Held: held, Due: time.Second, PartOf: partOf} }
+	vacancy := func(uint64) Vacancy { return Vacancy{Window: window, Held: held, Backlog: window / 2, Due: time.Second, PartOf: partOf} }
 	for alarm := pace.NewAlarm(0); alarm.Now < time.Second; alarm = pace.NewAlarm(alarm.At) {
 		for _, grant := range b.Advance(1, vacancy, &alarm) {
 			if a, bytes := byPeer[grant.To], int(grant.Bytes); !a.sendsNothing {
@@ -74,8 +74,8 @@ func TestThoseWhoAskAndSendNothingKeepNothingFromABlock(t *testing.T) {
 	}
 }
 
-func TestABacklogGetsWhatIsLeftOfABlockAndAnEighthAtLeast(t *testing.T) {
-	require.InEpsilon(t, window, lead(&asker{isBacklog: true}), 0.13)
+func TestABacklogGetsItsPartOfABlockAtMostAndAnEighthAtLeast(t *testing.T) {
+	require.InEpsilon(t, window/2, lead(&asker{isBacklog: true}), 0.13)
 	fresh, backlog := &asker{}, &asker{isBacklog: true}
 	lead(fresh, backlog)
 	require.GreaterOrEqual(t, fresh.sent, window*7/8)

@@ -58,6 +58,7 @@ func (in *Pools) vacancy(h *height.Height, number uint64) forward.Vacancy {
 		// The half of the window that quick blocks may take is open from the start.
 		v.Due = min(v.Due, in.Uptime()+in.Pace.Period()*2/3)
 	}
+	v.Backlog = in.Window.BacklogBytes(v.Window)
 	return v
 }
 

@@ -44,7 +44,6 @@ type Leader struct {
 	// part is the most that one cut may hold.
 	part int
 	// backlog is the bytes that a backlog has had. It may fill the block to lowWater, which rises until the due time.
-	// It stops at three quarters of the window, since fresh transactions wait for the last part.
 	backlog, lowWater int
 	roomAt            time.Duration
 
@@ -62,8 +61,8 @@ type Moment struct {
 	Due, OpenFrom time.Duration
 	// Delay is how much a wait for attendance has added to Due. That wait may end at any moment.
 	Delay time.Duration
-	// Window is how many bytes the block may hold, which can change while it streams.
-	Window int
+	// Window is how many bytes the block may hold, which can change while it streams. A backlog may fill it to Backlog.
+	Window, Backlog int
 	// Work tells how long a block of so many bytes keeps a validator busy.
 	Work func(bytes int) time.Duration
 	// Sending tells how long they take to leave the leader, and Part how many its link should be given at once.
@@ -201,7 +200,7 @@ func (l *Leader) accrue(m Moment, now time.Duration) {
 		l.room, l.roomAt = l.room+int(time.Duration(m.Window)*(until-l.roomAt)/span), until
 	}
 	l.window, l.part = m.Window, min(max(m.Part, smallestPart), largestPart)
-	l.lowWater = int(time.Duration(m.Window/4*3) * max(period-max(m.Due-m.Delay-now, 0), 0) / period)
+	l.lowWater = int(time.Duration(m.Backlog) * max(period-max(m.Due-m.Delay-now, 0), 0) / period)
 	l.room = max(min(l.room, most, l.window-l.bytes), 0)
 }
 

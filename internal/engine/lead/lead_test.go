@@ -82,7 +82,7 @@ func stream(backlog, freshEach int) (fresh, old, last int) {
 		}
 	}
 	add(backlog, true)
-	leader, m := New(p, 0), Moment{Due: time.Second, Window: 1000 * size, Work: instant, Sending: instant, Part: largestPart}
+	leader, m := New(p, 0), Moment{Due: time.Second, Window: 1000 * size, Backlog: 750 * size, Work: instant, Sending: instant, Part: largestPart}
 	for now := 10 * time.Millisecond; !leader.Ended(); now += 10 * time.Millisecond {
 		add(freshEach, false)
 		alarm := pace.NewAlarm(now)
@@ -99,7 +99,7 @@ func stream(backlog, freshEach int) (fresh, old, last int) {
 	return fresh, old, last
 }
 
-func TestABacklogFillsThreeQuartersOfTheWindowAndCostsNothingFreshABlock(t *testing.T) {
+func TestABacklogFillsItsPartOfTheWindowAndCostsNothingFreshABlock(t *testing.T) {
 	for freshEach, share := range map[int]int{0: 750, 1: 650, 3: 450, 5: 250, 8: 100} {
 		fresh, old, last := stream(5000, freshEach)
 		require.Equal(t, 100*freshEach, fresh)

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,9 +61,13 @@ func breachOfSeed(t *testing.T, seed uint64) (broken string) {
 
 func TestASuddenLoadOnOneCoreKeepsWaits(t *testing.T) { require.Empty(t, breachOfSeed(t, 105)) }
 
-// A change to the engine may hide it, which proves no cure.
-func TestTheProbeOfARandomExamKeepsWaits(t *testing.T) {
-	broken := breachOfSeed(t, 30113)
+// The load fits a block, but leaves too little of it to drain the queue of a faulty turn. Most seeds show that.
+func TestASuddenLoadBesideFaultyLeadersKeepsWaits(t *testing.T) {
+	x := DefaultExam()
+	x.Adversary, x.Cheats, x.Regions, x.Stakes = "stuffer", "v2,v3,v12", "CACACAACBAAABBB", slices.Repeat([]int{1}, x.Validators)
+	x.Cores, x.Ledgers, x.BlockInterval, x.RoundTripsMs = 1, 2, time.Second/2, []int{12, 145, 150}
+	const faults = "phase calm 2s\nphase burst 8s\nat 2s for 8s burst quill 8000"
+	broken := firstBreach(t, x, faults, func(x Exam) string { return x.sit(t, x.Schedule).waits(new(Verdict)) })
 	knownbug.Expect(t, "known-04-sudden-load-waits", func(t require.TestingT) { require.Empty(t, broken) })
 }
 
@@ -102,6 +108,19 @@ func TestFullLinksShedLoadAndKeepTheirPace(t *testing.T) {
 	x := DefaultExam()
 	x.UplinkMbit, x.Rate = 8, 1000
 	requireShedding(t, x, "phase fits 6s\nphase full 12s\nat 6s for 12s burst quill 12000", 2*x.Rate)
+}
+
+func TestHoardersOfCreditLeaveBlocksFull(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
+	t.Parallel()
+	x := DefaultExam()
+	x.Seed, x.UplinkMbit, x.Rate, x.Impatient = 1, 8, 1000, true
+	x.Schedule = must(schedule.Parse("phase filling 6s\nphase full 20s\nat 2s for 24s burst quill 8000"))
+	alone := must(x.Run(t.Context(), nil)).Phases[1].Saved
+	x.Adversary = hoarder
+	require.Greater(t, must(x.Run(t.Context(), nil)).Phases[1].Saved, alone*9/10)
 }
 
 // The machines have room for their blocks, but would have none for skips or questions from all to all.
