@@ -32,4 +32,21 @@ Seed 105 needs a rare order of events, so its holding under a change proves no c
 **Since then.** Both cases have held since [control traffic is bounded](bounded-control-traffic.md), and so did 60 fresh exams. The bug was briefly taken for cured. But seed 30113 breaks the bound in its probe too:
 8 of 310 transactions were late, and one waited 3,022 ms against 2,303, with no faulty turn. It has not been traced.
 
-**Tests.** `TestTheProbeOfARandomExamKeepsWaits` plays that seed, and is expected to fail. `TestASuddenLoadOnOneCoreKeepsWaits` and `TestFrozenLeadersInASuddenLoadKeepWaits` keep the two earlier cases.
+**The trace of that seed.** It is no rare order of events. Its network has two ledgers on one core, blocks of 500 ms and a fifth of faulty leaders. On it, 12 of 16 other seeds break the bound, and with release 0.3.0 three of eight.
+The load is 560 KB a block, and the window 600 to 750 KB. A faulty turn costs about two blocks. The next leaders start late, and so make half blocks. The queue then drains by under 200 KB a block, and the next faulty turn comes first.
+
+| Tried; p99 in ms, as the mean of four to eight seeds | Withholders | Stuffers |
+| --- | --- | --- |
+| Release 0.3.0 | 3,969 | 5,091 |
+| No change | 4,243 | 4,835 |
+| Offer all of the cores | 4,403 | 3,963 |
+| A whole window for a late leader | 4,373 | 3,314 |
+| No halving after the first failed round | 4,441 | 4,639 |
+| Twice the room at the door | 4,777 | 4,863 |
+| The first three together, with one slow block counting for less | 3,183 | 2,601 |
+| A whole window and no halving, but only while the ledger has had time to spare | 4,522 | 4,628 |
+| A window of at least twice the largest block that was final early | 4,279 | 4,607 |
+
+Only dropping every guard at once helps, and those guards keep the pace of full machines. Letting a slow block count for less, by itself, took them from 0.96 blocks a second to 0.84. None was kept.
+
+**Tests.** `TestASuddenLoadBesideFaultyLeadersKeepsWaits` plays that network with up to twelve seeds, and is expected to fail. `TestASuddenLoadOnOneCoreKeepsWaits` and `TestFrozenLeadersInASuddenLoadKeepWaits` keep the two earlier cases.

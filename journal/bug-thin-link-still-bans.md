@@ -1,6 +1,8 @@
 # A validator on a link of under twice its need is still banned
 
-**Open.** Found by an independent tester (a model), who was attacking [the fix for thin links](bug-thin-link-collapses.md). The report and its script were lost, and only the name and a hint remained.
+**Fixed,** except with quick blocks: see [ask one peer](ask-one-peer.md).
+
+Found by an independent tester (a model), who was attacking [the fix for thin links](bug-thin-link-collapses.md). The report and its script were lost, and only the name and a hint remained.
 It was found again on the real programs, with a proxy at which the validator's peers take turns.
 
 **How it shows.** At 1,000 payments a second, with a `downtime_window` of 80, a validator whose downlink was 1.2 or 1.5 times its use was banned, among four and among seven. With twice its use, and blocks of 250 ms, it kept its seat.

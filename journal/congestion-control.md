@@ -1,5 +1,7 @@
 # One congestion controller for each ledger
 
+Later entries change the [door and the credit](accepted-is-saved.md), and [the requests for shards](ask-one-peer.md).
+
 ## The problem
 
 Harbor answered lateness with more work. Offered ten times what fitted, 15 simulated validators made 0.15 blocks a second
