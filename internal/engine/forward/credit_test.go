@@ -31,7 +31,9 @@ func lead(askers ...*asker) (held int) {
 		b.OnDemand(&a.Peer, chain.PublicKey{byte(i)}, wire.Credit{Height: 1, Bytes: 1 << 31, Backlog: a.isBacklog}, 1)
 	}
 	partOf := func(owner chain.PublicKey) float64 { return float64(askers[owner[0]].sent) / float64(max(held, 1)) }
-	vacancy := func(uint64) Vacancy { return Vacancy{Window: window, Held: held, Backlog: window / 2, Due: time.Second, PartOf: partOf} }
+	vacancy := func(uint64) Vacancy {
+		return Vacancy{Window: window, Held: held, Backlog: window / 2, Due: time.Second, PartOf: partOf}
+	}
 	for alarm := pace.NewAlarm(0); alarm.Now < time.Second; alarm = pace.NewAlarm(alarm.At) {
 		for _, grant := range b.Advance(1, vacancy, &alarm) {
 			if a, bytes := byPeer[grant.To], int(grant.Bytes); !a.sendsNothing {
