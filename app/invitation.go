@@ -10,8 +10,24 @@ import (
 // A shared account has no keys on another ledger until its home invites it there. An invitation is a transfer from the account to
 // itself, whose memo has the fingerprint of its keychain. Anybody can then open it there, by showing that keychain.
 
-// invitations holds the fingerprint for each account that has been invited here, and has yet to be opened.
-var invitations = NewMap[chain.Address, chain.Hash]("keys-invited")
+type invitation struct {
+	Fingerprint chain.Hash
+	Until       chain.Time
+}
+
+// invitations holds the newest of each account that has yet to be opened here.
+var invitations = NewMap[chain.Address, invitation]("keys-invited")
+
+// invitedWith returns the fingerprint of the keychain with which an account may be opened, or zero.
+func invitedWith(bank *View, account chain.Address) (fingerprint chain.Hash) {
+	if invited, _ := invitations.Get(bank, account); invited.Until >= bank.Time {
+		fingerprint = invited.Fingerprint
+	}
+	return fingerprint
+}
+
+// InvitationLifetime is how long after its arrival an invitation can be used. The keys that it names may be replaced meanwhile.
+const InvitationLifetime = 24 * 60 * chain.Minute
 
 const invitationPrefix = "keys:"
 
@@ -35,19 +51,21 @@ func (c *Context) checkInvitation(origin chain.Asset, from chain.Address, r *Rem
 }
 
 // takeInvitation leaves an account that is open as it is, so that a fault of its home cannot reach what it holds here.
-func (c *Context) takeInvitation(t *chain.Transfer) {
-	if c.Rules < chain.ProvenRules || !isInvitation(t.Origin, t.From, t.To, t.Memo) || keychains.Has(c.bank(), t.To) {
-		return
+func (c *Context) takeInvitation(t *chain.Transfer) (isTaken bool) {
+	if !isInvitation(t.Origin, t.From, t.To, t.Memo) || !IsUnopened(&c.View, t.To) {
+		return false
 	}
-	if fingerprint, _ := base64.RawURLEncoding.DecodeString(t.Memo[len(invitationPrefix):]); len(fingerprint) == len(chain.Hash{}) {
-		invitations.Set(c.bank(), t.To, chain.Hash(fingerprint))
+	fingerprint, _ := base64.RawURLEncoding.DecodeString(t.Memo[len(invitationPrefix):])
+	if isTaken = len(fingerprint) == len(chain.Hash{}); isTaken {
+		invitations.Set(c.bank(), t.To, invitation{chain.Hash(fingerprint), c.Time.Add(InvitationLifetime)})
 	}
+	return isTaken
 }
 
-// IsUninvited is for programs that run applications. It reports whether an account is a shared one that nobody could use on this ledger.
-func IsUninvited(v *View, account chain.Address) bool {
+// IsUnopened is for programs that run applications. It reports whether an account is a shared one that has no keys on this ledger.
+func IsUnopened(v *View, account chain.Address) bool {
 	_, isShared := account.Home()
-	return isShared && v.Rules >= chain.ProvenRules && !keychains.Has(v.bank(), account) && !invitations.Has(v.bank(), account)
+	return isShared && v.Rules >= chain.ProvenRules && !keychains.Has(v.bank(), account)
 }
 
 // An Opening shows the keychain with which an account was invited.
@@ -64,11 +82,11 @@ var ErrNotInvited = NewFailure("account_not_invited")
 
 // OpenInvited gives an invited account its keys on this ledger. Any sender may do that.
 var OpenInvited = NewOperation("harbor-open", func(c *Context, o Opening) error {
-	switch invited, _ := invitations.Get(c.bank(), o.Account); {
+	switch {
 	case keychains.Has(c.bank(), o.Account):
 		return ErrAccountExists.Because("%v is open on this ledger already", o.Account)
-	case invited != o.Keychain.Fingerprint():
-		return ErrNotInvited.Because("no invitation of %v with those keys has reached this ledger", o.Account)
+	case invitedWith(c.View.bank(), o.Account) != o.Keychain.Fingerprint():
+		return ErrNotInvited.Because("no invitation of %v with those keys has reached this ledger in the last day", o.Account)
 	}
 	invitations.Delete(c.bank(), o.Account)
 	install(c, o.Account, o.Keychain)

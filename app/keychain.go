@@ -139,7 +139,7 @@ var AccountKeys = NewQuery("harbor-account", func(v *View, r BalanceRequest) (Ke
 	}
 	bank := v.bank()
 	report := KeysReport{Keychain: keychainOf(bank, r.Account), Sessions: liveSessions(bank, r.Account), Proposals: liveProposals(bank, r.Account)}
-	report.Invited, _ = invitations.Get(bank, r.Account)
+	report.Invited = invitedWith(bank, r.Account)
 	return report, nil
 })
 
@@ -158,7 +158,7 @@ func CheckEntryOfKeys(key, value []byte) (err error) {
 	case everRekeyed.entries.holds(key, 0):
 		_, err = codec.Decode[bool](value)
 	case invitations.holds(key, address):
-		_, err = codec.Decode[chain.Hash](value)
+		_, err = codec.Decode[invitation](value)
 	case sessions.holds(key, address):
 		_, err = codec.Decode[sessionList](value)
 	case agendas.holds(key, address):

@@ -42,8 +42,8 @@ func (r *Run) Serve(a *Application) *Run {
 // shared one that has no keys on this ledger. It is false before version 3 of Harbor's rules.
 func (c *Context) IsKeyless(account chain.Address) bool {
 	isOwn := c.run.application.IsKeyless
-	// A module cannot read the bank, so there the node counts an uninvited account among its own.
-	isHarbors := IsHarbors(account) || !guest.IsInside && IsUninvited(&c.View, account)
+	// A module cannot read the bank, so there the node counts an unopened account among its own.
+	isHarbors := IsHarbors(account) || !guest.IsInside && IsUnopened(&c.View, account)
 	return c.Rules >= chain.FairRules && (isHarbors || isOwn != nil && isOwn(&c.View, account))
 }
 
@@ -62,8 +62,10 @@ func errNoKey(account chain.Address) error {
 
 // arrive runs OnArrival. An account without a key may receive a transfer only if OnArrival passes it on.
 func (a *Application) arrive(c *Context, t chain.Transfer) error {
-	c.takeInvitation(&t)
 	refusal, held := c.CheckPayee(t.To), uint64(0)
+	if c.takeInvitation(&t) {
+		refusal = nil
+	}
 	if refusal != nil {
 		held = c.AssetBalance(t.To, t.Asset)
 	}

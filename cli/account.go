@@ -142,6 +142,9 @@ This ends its sessions and its open proposals there. On other ledgers its keys s
 			return err
 		}
 		keychain := now.Value.Keychain
+		if keychain.Threshold == 0 {
+			return fmt.Errorf("%s has not been opened on %s; to change the keys of an invitation, change them at home and run `harbor account invite` again", s.from, now.Ledger)
+		}
 		if command.Flags().Changed("threshold") {
 			keychain.Threshold = *threshold
 		}

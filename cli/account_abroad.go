@@ -32,7 +32,7 @@ func (p *program) accountInviteCommand() *cobra.Command {
 		Use:   "invite",
 		Short: "Take the shared --from account to another ledger",
 		Long: `Take a shared account to another ledger. The account sends itself a transfer from the ledger where it was
-created, which names its keys. From then on it can be paid there. "harbor account open" lets it spend there too.`,
+created, which names its keys. Within a day, run "harbor account open". Until then nobody else can pay it there.`,
 		Example: "  harbor account invite --to-ledger provider --from treasury --sign-with alice --sign-with bob",
 	}
 	s, asset, remittance := p.sending(command), assetFlag(command), app.Remittance{Amount: 1}

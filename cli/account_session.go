@@ -10,6 +10,7 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/client"
 )
 
 func (p *program) accountGrantCommand() *cobra.Command {
@@ -42,9 +43,24 @@ It can spend nothing but what --spend allows, and the fees that it pays count to
 		if err := session.Check(); err != nil {
 			return err
 		}
+		if err := s.checkKinds(command.Context(), *ledger, session.Operations); err != nil {
+			return fmt.Errorf("--allow: %w", err)
+		}
 		return s.send(command.Context(), *ledger, fmt.Sprintf("%s may act for %s until %v", *key, s.from, session.Until), app.Grant.With(session))
 	}
 	return command
+}
+
+// checkKinds catches a mistyped operation, unless the command may have no node in reach.
+func (s *sending) checkKinds(ctx context.Context, name string, kinds []string) error {
+	if s.printsSigned {
+		return nil
+	}
+	ledger, err := s.p.describedLedger(ctx, name, (*client.Ledger).DescribeUnverified)
+	for i := 0; err == nil && i < len(kinds); i++ {
+		_, err = ledger.description.Operation(kinds[i])
+	}
+	return err
 }
 
 func (p *program) parseBudget(ctx context.Context, ledger, text string) (budget app.Budget, err error) {

@@ -23,6 +23,8 @@ type keysReport struct {
 	Account chain.Address `json:"account"`
 	app.KeysReport
 	Proposals []shownProposal `json:"proposals"`
+	// IsStale means that the invitation names other keys than the account has at home.
+	IsStale bool `json:"invited_with_earlier_keys,omitempty"`
 	reading
 }
 
@@ -85,7 +87,14 @@ func (p *program) keysReport(ctx context.Context, name string, account chain.Add
 	if err != nil {
 		return nil, err
 	}
-	report := &keysReport{account, keys.Value, []shownProposal{}, readingOf(ledger, keys)}
+	report := &keysReport{account, keys.Value, []shownProposal{}, false, readingOf(ledger, keys)}
+	if report.Invited != (chain.Hash{}) {
+		_, home, err := p.keysAtHome(ctx, account.String())
+		if err != nil {
+			return nil, err
+		}
+		report.IsStale = report.Invited != home.Value.Fingerprint()
+	}
 	for _, proposal := range keys.Value.Proposals {
 		intent, err := client.Query(ctx, ledger, app.ProposedIntent, app.ProposalID{Account: account, Number: proposal.Number})
 		if errors.Is(err, app.ErrNoProposal) {
@@ -102,9 +111,12 @@ func (b addressBook) describeKeys(w io.Writer, account chain.Address, reports ..
 	console.Row(w, "Address", account)
 	for _, r := range reports {
 		keys := fmt.Sprintf("%d of %s", r.Threshold, joinNames(r.Keys, b.name))
-		if r.Invited != (chain.Hash{}) {
+		switch {
+		case r.IsStale:
+			keys = "invited with EARLIER keys, which can still open it; run `harbor account invite` again"
+		case r.Invited != chain.Hash{}:
 			keys = "invited, and awaits `harbor account open`"
-		} else if r.Threshold == 0 {
+		case r.Threshold == 0:
 			keys = "none, so it cannot be paid here; see `harbor account invite`"
 		}
 		console.Row(w, "Keys on "+r.Ledger, keys)

@@ -21,7 +21,7 @@ var failureAdvice = map[*app.Failure]string{
 	app.ErrStateFull:         "the ledger's state is at its size limit, so it takes nothing new; its validators can raise that with `harbor consumer upgrade --state-limit`",
 	app.ErrStateCost:         "the state that it adds costs more than it allows; raise --max-fee, and see the price in `harbor consumer show`",
 	app.ErrTransfersFull:     "too many transfers wait for the provider; see `harbor status`, and try again later",
-	app.ErrNoKey:             "nobody holds a key for that account, so the funds would be lost; a shared account must first come to this ledger with `harbor account invite`; to refund a deposit, pay the `from` of its `deposit` in `harbor events`",
+	app.ErrNoKey:             "nobody holds a key for that account, so the funds would be lost; a shared account must first come to this ledger with `harbor account invite` and `open`; to refund a deposit, pay the `from` of its `deposit` in `harbor events`",
 	app.ErrNotFound:          "something that it names does not exist; check the names",
 	app.ErrNotAllowed:        "the ledger's rules do not allow it for this sender, or not now",
 
@@ -37,7 +37,7 @@ var failureAdvice = map[*app.Failure]string{
 	app.ErrNoProposal:       "that proposal has been carried out, withdrawn or outlived; see `harbor account show`",
 	app.ErrTooManyProposals: "that key has as many open proposals as it may; end one with `harbor account approve --withdraw`",
 	app.ErrAccountExists:    "the account is open on this ledger already; see `harbor account show`",
-	app.ErrNotInvited:       "no invitation with the account's present keys has reached this ledger; run `harbor account invite`",
+	app.ErrNotInvited:       "no invitation with the account's present keys has reached this ledger in the last day; run `harbor account invite`",
 
 	items.ErrTaken:        "an item with that id has been minted before; choose another id",
 	items.ErrNoItem:       "that item was never minted, or was burned; check the id",

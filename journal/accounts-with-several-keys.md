@@ -33,6 +33,9 @@ A keychain names keys by their addresses, so nobody has to exchange public keys.
 A shared address has a mark and names its home, so any ledger can refuse funds for one that has no keys there. The invitation is an ordinary transfer to oneself, with the keychain's hash as its memo.
 So no message was added, and the provider's queues did not change. The bank refuses such a memo for any other keys, or a session that may send funds could name itself.
 
+At first an invited account could be paid at once, and its invitation never lapsed. An independent tester (a model) left one unopened, had it paid 500, and removed a key at home. That key then opened it with the old keychain and took the funds.
+Now only an open account can be paid, an invitation lapses after a day, and `account show` marks one that names earlier keys. Within that day those keys can still open the account, and take what came with the invitation.
+
 A key's own account can also get a keychain, since an operator's stake cannot move to a new address. There the first key does keep the other ledgers, and the manual says so.
 
 ## Officers who are hours apart

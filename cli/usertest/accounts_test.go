@@ -33,6 +33,7 @@ func TestATreasuryOfTwoOfThreeOnTwoLedgers(t *testing.T) {
 	require.Equal(t, first["height"], sh.json("tx send", sh.file(sh.run("tx sign --sign-with bob", file)))["height"])
 
 	sh.newAccount("phone")
+	sh.refuse("no operation", "account grant --key phone --allow nosuch"+treasury+quorum)
 	sh.run("account grant --key phone --allow pay --spend 10" + treasury + quorum)
 	sh.run("pay --sign-with phone --payer alice"+treasury+" --batch", sh.file("dave,3\ndave,4\n"))
 	sh.refuse("over_session_budget", payDave+" --sign-with phone")
@@ -40,6 +41,9 @@ func TestATreasuryOfTwoOfThreeOnTwoLedgers(t *testing.T) {
 	require.EqualValues(t, 1000-22-5*2, sh.balance("treasury", "quill"))
 
 	sh.refuse("account_has_no_key", "transfer send --ledger quill --to-ledger provider --from alice --to treasury --amount 1 --wait")
+	sh.run("account invite --to-ledger provider --from treasury" + quorum)
+	sh.run("account change --add carol" + treasury + quorum)
+	require.Contains(t, sh.run("account show treasury --ledger provider"), "EARLIER keys")
 	sh.run("account invite --to-ledger provider --from treasury" + quorum)
 	sh.run("account open treasury --ledger provider --from carol")
 	sh.run("pay --ledger provider --from alice --to treasury --amount 50")

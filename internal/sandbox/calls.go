@@ -167,7 +167,7 @@ func (s *session) change(call abi.Call, a, b, c []byte) []byte {
 	case abi.SentNumber:
 		return s.number(s.sent)
 	case abi.IsHarbors:
-		return yes(app.IsHarbors(o.From) || app.IsUninvited(&ctx.View, o.From))
+		return yes(app.IsHarbors(o.From) || app.IsUnopened(&ctx.View, o.From))
 	case abi.WaiveVital:
 		ctx.WaiveVital()
 	case abi.HasWaivedVital:

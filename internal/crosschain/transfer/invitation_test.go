@@ -78,3 +78,15 @@ func TestKeysSessionsAndProposalsOutliveATakeover(t *testing.T) {
 	require.Zero(t, replaced.Height)
 	w.must(w.tessel, "carol", app.OpenInvited.With(app.Opening{Account: treasury, Keychain: officers}))
 }
+
+func TestAForgottenInvitationGivesRemovedKeysNothing(t *testing.T) {
+	w, treasury := newTreasury(t)
+	require.Empty(t, w.tryAs(w.quill, treasury, sendTo(w.Provider, treasury, 9, officers.Invitation()), "alice", "bob"))
+	require.Equal(t, "account_has_no_key", w.fateOf(w.quill, "carol", sendTo(w.Provider, treasury, 500, "")))
+	require.Equal(t, "account_has_no_key", w.Attempt("carol", payments.Pay.With(payments.Payment{To: treasury, Amount: 500})))
+
+	w.Now = w.Now.Add(app.InvitationLifetime)
+	w.Step()
+	require.Equal(t, "account_not_invited", w.Attempt("carol", app.OpenInvited.With(app.Opening{Account: treasury, Keychain: officers})))
+	require.Zero(t, ledgertest.Ask(w.Provider, app.AccountKeys, app.BalanceRequest{Account: treasury}).Invited)
+}
