@@ -90,3 +90,16 @@ func TestAHelperPassesOnAShardOfEachQuickBlockButNotAWholeBlocksShare(t *testing
 	require.Equal(t, blocks, passed(1))
 	require.Less(t, passed(5), blocks+6)
 }
+
+func TestAPartThatTheLeaderPassedOnForAnotherIsNotItsOwn(t *testing.T) {
+	members, peers, seat := seating(t, 6)
+	seat(6)
+	leader := peers.Add(peer.ID{1}, []chain.PublicKey{members[1].Key}, 0)
+	s := New(Config{Peers: peers, Pace: pace.New(), Work: new(trace.Work)}, chain.Position{}, leader.Seat)
+	stale, err := cut(new(wire.BlockPart), make([]byte, largestShard), shape{2, 4}, []int{leader.Seat, 2, 3, 4})
+	require.NoError(t, err)
+	stale.word.Signature = ledgertest.SigningKey(members[5].Name).Sign(chain.PartDigest(s.Domain, stale.word.Unsigned()))
+	_, err = s.OnShard(stale.shard(0).Shard, leader, 0)
+	require.ErrorIs(t, err, ErrUnsigned)
+	require.False(t, s.Holds(0))
+}
