@@ -118,6 +118,9 @@ func (l *launch) prepare(ctx context.Context, name string) (request provider.New
 	if err := l.chooseModule(ctx); err != nil {
 		return request, nil, err
 	}
+	if err := l.checkRules(ctx); err != nil {
+		return request, nil, err
+	}
 	request = provider.NewLedger{Name: name, Deposit: *l.deposit, BlockGap: l.gap, Terms: chain.Terms{
 		Application: *l.application, Version: uint32(min(*l.version, math.MaxUint32)), Fee: *l.fee,
 	}}

@@ -34,10 +34,7 @@ func (l *launch) chooseModule(ctx context.Context) (err error) {
 		return nil
 	}
 	*l.application, *l.version = l.module.application.Name, uint64(l.module.application.Version)
-	if l.signOnly {
-		return nil
-	}
-	return l.p.checkTakesModules(ctx, chain.ProviderName)
+	return nil
 }
 
 // inheritedModule fetches the module of the exported ledger from the validators, since its builder may be gone.
@@ -95,7 +92,7 @@ func (s *sending) proposeUpgrade(ctx context.Context, name, path string) error {
 	if err != nil {
 		return err
 	}
-	if err := p.checkTakesModules(ctx, chain.ProviderName); err != nil {
+	if err := p.checkRulesHave(ctx, chain.ProviderName, "modules"); err != nil {
 		return err
 	}
 	module, err := p.readModule(ctx, path)
@@ -138,7 +135,7 @@ func (p *program) checkProposal(ctx context.Context, id chain.LedgerID, number u
 	}
 	// On older rules the ledger would take the new version, pass over its module, and stop.
 	if len(detail.Modules) == 0 {
-		if err := p.checkTakesModules(ctx, byID(id)); err != nil {
+		if err := p.checkRulesHave(ctx, byID(id), "modules"); err != nil {
 			return err
 		}
 	}

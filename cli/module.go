@@ -109,17 +109,3 @@ func (p *program) tryModule(ctx context.Context, application string, module chai
 	}
 	return ledger.PutModule(ctx, code)
 }
-
-// checkTakesModules refuses a ledger that is not yet on the rules that have modules.
-func (p *program) checkTakesModules(ctx context.Context, name string) error {
-	ledger, err := p.ledger(ctx, name)
-	if err != nil {
-		return err
-	}
-	status, err := ledger.Status(ctx)
-	if err == nil && status.Rules < chain.ProvenRules {
-		err = fmt.Errorf("modules need version %d of Harbor's rules, and %s is on %d; it moves once a quorum of its validators has upgraded",
-			chain.ProvenRules, ledger.Name(), status.Rules)
-	}
-	return err
-}
