@@ -130,14 +130,21 @@ func (s *Set) NextNearby(now time.Duration) *Peer {
 }
 
 // NextNearest returns a peer that suits and is about as near as any that does, a different one each time, or nil.
+// It passes over those whose path is broken, but asks the kernel about all only if its first choice is.
 func (s *Set) NextNearest(suits func(*Peer) bool) *Peer {
-	farthest := pace.LongestTrip
-	for _, p := range s.all {
-		if suits(p) {
-			farthest = min(farthest, s.Trip(p)+peer.Nearby)
+	nearest := func(suits func(*Peer) bool) *Peer {
+		farthest := pace.LongestTrip
+		for _, p := range s.all {
+			if suits(p) {
+				farthest = min(farthest, s.Trip(p)+peer.Nearby)
+			}
 		}
+		return s.Next(func(p *Peer) bool { return suits(p) && s.Trip(p) <= farthest })
 	}
-	return s.Next(func(p *Peer) bool { return suits(p) && s.Trip(p) <= farthest })
+	if first := nearest(suits); first == nil || !s.network.IsStalled(first.ID) {
+		return first
+	}
+	return nearest(func(p *Peer) bool { return suits(p) && !s.network.IsStalled(p.ID) })
 }
 
 // Helpers are the validators to which a leader hands its chores, the nearest first.
