@@ -1,5 +1,7 @@
 # Bounded control traffic
 
+[A later entry](cuts-and-dead-leaders.md) mends the slow one-way cuts and the slow rounds that this change caused.
+
 Harbor answered a delay with more messages. On a busy host a node sent 12 to 15 a second in calm, and 70 after a hiccup: 23% statuses, 21% skips, 19% for carriers and 16% echoes.
 No link had been cut. [Earlier patches](skip-storms.md) trimmed these, but a skip still went from all to all, and a timer still set off searches and polls.
 In a storm of restarts, passes over the whole set after every message also took 11.5% of the processor.
