@@ -63,6 +63,8 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [overfull-machine](overfull-machine.md) | Why 1,950 nodes on one machine collapsed: delay caused messages, which caused more delay |
 | [skip-storms](skip-storms.md) | A node whose own timers run late waits longer before it skips |
 | [bounded-control-traffic](bounded-control-traffic.md) | The coming leaders collect skips, and a validator that waits sends to only a few peers |
+| [cuts-and-dead-leaders](cuts-and-dead-leaders.md) | A validator seeks a carrier on suspicion, and collectors show their skips to those who still wait |
+| [idle-blocks-and-restarts](idle-blocks-and-restarts.md) | Where an idle node's and a restart's time goes, and why pacing the dials did not help |
 | [old-stalls-retried](old-stalls-retried.md) | Two kinds of stall, tried again on real processes |
 
 ### Floods and budgets

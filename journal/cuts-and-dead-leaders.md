@@ -82,7 +82,16 @@ Of those 64 runs, one was over 2 s during its fault, at 2.3 s, and two after it,
 
 The bound on messages now holds among 150, without any margin: 100 in the worst second, where 100 are allowed.
 
-Real processes did worse. This is one run of 150 validators at 2,000 tx/s on a 32-core AMD EPYC, also before those changes. Figures are the p99 in ms.
+The tester's own scenes were run again, with 13 real validators and both releases side by side on a loaded machine. These are the longest gaps in seconds.
+
+| Scene | 0.3.0 | Now |
+| --- | --- | --- |
+| Half of the validators are mute to the other half, two draws | 8.1 and 2.6 | 0.8 and 0.5 |
+| 30% are cut off, and 15% of the others' directions are mute, two draws | 3.7 and 4.2 | 1.0 and 0.7 |
+
+A validator that needed two hops signed 2.3 s after its restart. With 0.3.0 it had not after 15 s.
+
+Large, loaded networks did worse than the simulator. This is one run of 150 validators at 2,000 tx/s on a 32-core AMD EPYC, also before those changes. Figures are the p99 in ms.
 
 | Cut | In A and C, during it | In B | In A and C, after it |
 | --- | --- | --- | --- |
