@@ -97,18 +97,23 @@ With 0.2 cores the last gives 855 to 1,040 ms, against 1,408 without quick block
 The cycle was first the median of the last 31 blocks. Slow blocks are few, so leaders took 8 s to see that machines had filled. Now each block counts for the time that it took, over five turns.
 With 0.1 cores, that brought the worst region's p99 in four seeds from 2,104–2,865 ms to 1,556–1,847. Calm runs did not change.
 
+Offered 55,000 tx/s on one core each, four seeds saved 15,300 to 17,500 a second, against 16,800 to 17,000 without the term.
+One run of four real validators on a busy machine had a p99 of 4.9 s at that rate, against 3.1 s. So it is not shown that the term never costs anything under overload.
+
 ## Faults
 
 | In the simulator's exam, for users in C | p99 with quick blocks, ms | Without |
 | --- | --- | --- |
 | The largest validator is cut off | 1,143 to 1,303 | 1,431 |
-| 30% of the power is frozen | 1,623 | 1,927 |
 | A burst of 20,000 tx/s | 839 | 1,423 |
-| Their region returns from a cut | **2,495 to 2,975** | 1,407 |
+| 30% of the power is frozen | **2,399 to 2,703** | 1,663 to 1,679 |
+| Region B is not heard | **1,807 to 2,095** | 1,511 to 1,663 |
+| Their region returns from a cut | **2,495 to 2,975** | 1,359 to 1,519 |
 
-The last is worse, and was not traced. When validators return or thaw, leaders also give up quick blocks for about a turn without need.
+The last three are worse. In a freeze, a quick block that was locked takes later rounds to finish, and the full block then takes more. Transactions that went to a dead leader wait for both.
+The turn after that can last two seconds, and has no quick blocks if the backlog is large. The return was not traced. When validators return or thaw, leaders also give up quick blocks for about a turn without need.
 
-On the 150 machines, freezing 30% gave a p99 of **3,775 ms**, against 1,767 on the median ledger without quick blocks. One height lost three rounds of a second each. A false cut would explain that, since silent leaders share no wait beyond one.
+On the 150 machines, freezing 30% gave a p99 of **3,775 ms**, against 1,767 on the median ledger without quick blocks. One height lost three rounds of a second each. A false cut would explain that, since silent leaders share no wait beyond one. It has not been measured since the cure.
 A dead leader also costs a quick ledger more in any case: another ledger finds it out in the idle part of its second.
 
 A leader that freezes in its turn first cost up to 1,407 ms, since the next round still waited for the grid. Now that round starts at once, and eight seeds give 859 to 1,039 ms.
@@ -123,9 +128,10 @@ A leader that freezes in its turn first cost up to 1,407 ms, since the next roun
 | The measured cycle was never less than the gap, which tripled the gap on a local network | It is measured from the outline to the save |
 | The count of quick blocks is stored beside the version of the rules, and the TypeScript client read both as the version | It reads only the version. A test runs it against a quick ledger |
 | A vote that ended the term, or a replaced parent, made an honest leader's next block invalid, and peers logged a warning | They skip that round quietly |
+| A part from the leader's own link was believed without its signature. But that leader may have passed it on as the helper of another, who then lost the height. Peers mixed two blocks, and lost the round | A part that names its sender as a helper must be signed |
 | Snapshots went by transactions, so a lightly loaded ledger replayed up to 8,400 blocks at a restart | A quick block counts as at least 100 transactions |
 
 ## What it added
 
-About 1,700 lines of the product came and 370 went, and 850 of tests came. There is no new kind of message, no new named duration, and no change to the signer.
+About 1,700 lines of the product came and 370 went, and 900 of tests came. There is no new kind of message, no new named duration, and no change to the signer.
 The new thresholds are three blocks ahead, three times the work, and three quick blocks as the fewest worth making.
