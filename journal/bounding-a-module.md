@@ -53,8 +53,32 @@ Some limits had to move with the prices:
 - A check that panicked ran out of fuel. One check now has 500 units in place of 250, and all of a transaction's together have 2,000 in place of 4,000. A guest also reports its failure before it writes out the stack.
 - A full page of `items` needs 74 million, so a query gets four times the fuel for its work.
 
+## On a second machine
+
+The prices were tuned on one machine, and then measured three times on another, quiet AMD EPYC. Both are virtual. There 22 of the 25 modules had medians under 10 ms in every run, and **three missed the target**:
+
+| Module | First machine | Second machine |
+| --- | --- | --- |
+| A tour of 1,000 functions | 3 ms | 25 to 28 ms |
+| A maze of 1,024 functions | 9 ms | 15 to 19 ms |
+| A chase with one line on each of 512 pages | 8 ms | 9, 10 and 23 ms |
+
+All three touch little of many pages. So the likely cause is the translation of addresses, which the marks do not price. That was not confirmed.
+
+## A whole node
+
+The targets were 0.15 cores for `items` at 2,000 transactions a second, 100 MB more than native code, and the same p99. [The manual](../docs/modules.md#speed) has the figures from the second machine.
+
+- **Processor time is twice the target,** and p99 is 60 to 100 ms longer than native. A transaction costs about 100 µs more than native code there, against 30 µs in a tight loop. In a profile, guest code took 40% of the node.
+- Memory is 96 to 98 MiB more, which is just at the target. It had been 109. wazero kept 9 MB for Go's segments of data, so the host now writes those. The image moved out of Go's heap, and the file is read again if the interpreter needs it.
+
+After those runs the machine code was moved to huge pages. In four pairs of runs side by side on the first machine, then very busy, a transaction of items went from 55–64 µs to 38–50 µs. A whole node was not timed again.
+
+Three things are left to try. A node checks a transaction on admission and again in its block, and could keep the first result. The guest's memory could have huge pages too, for about 10 MB more.
+And a runtime that guards memory by its pages would drop the check of bounds from every access and every mark.
+
 ## What remains
 
-The bound is measured, and not proven: it holds for the modules that were thought of, on one processor. One with a smaller second-level cache, or slow subnormal floats, will be slower. A read of a state on disk is priced as natively.
+The bound is measured, and not proven: it covers only the modules that were thought of. A processor with a smaller second-level cache, or slow subnormal floats, will be slower. A read of a state on disk is priced as natively.
 
 A whole block of such transactions takes over a second, and a query could take 0.2 s.

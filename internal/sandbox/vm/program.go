@@ -114,6 +114,7 @@ func (p *Program) compile(module *rewrite.Module, options Options) (err error) {
 	if p.compiled, err = p.runtime.CompileModule(ctx, module.Code); err != nil {
 		return fmt.Errorf("wazero failed to compile the module: %w", err)
 	}
+	useHugePages()
 	return link(ctx, p.runtime, module.Imports)
 }
 
