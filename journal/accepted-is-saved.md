@@ -37,7 +37,8 @@ Gone are the fallback for a node that was denied credit, the sixteenfold penalty
 | The same cut, in one direction | 31 of 89 | 11 of 85 |
 | The links are throttled just as the flood begins | 3 of 109 | 39 of 148 |
 
-**The last three rows are not cured.** Capacity fell after the payments were accepted, which no door can foresee. In the last row the uplinks had been timed before they were throttled, so a proven rate had to be unlearned.
+**The last three rows are not cured.** In the simulator's traces, a cut halved the capacity just after the payments were accepted. In the last row the uplinks had been timed before they were throttled, so a proven rate had to be unlearned.
+A later build ran once more, with the links throttled from the start. The rows were then 0 of 79 and 0 of 147; 0 of 96; 2 of 65; 7 of 87; and 16 of 116 as the flood began, when two rounds were lost. That last figure was not traced.
 In the simulator, nothing expires that is accepted from 5 s after a cut. The test was first written to allow no lapse at all across a cut. That failed for some seeds, by 1 to 3 of 140, so it and [the promise](../docs/promises.md#fair-turns) now claim less.
 
 | Simulated, 15 validators, two seeds | Before | After |

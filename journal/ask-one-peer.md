@@ -27,6 +27,7 @@ A node cannot see a message that is half here. Often it does not even know that 
 | --- | --- |
 | It has asked twice, has given up the round or is behind, and still lacks the block a period after it was due | A round whose parts were late is skipped, so its vote may have been needed |
 | It has been late and absent for 4 s | A copy comes within half a second, or a height lasts 8 s |
+| | The last block and the news of later ones are on time, while nothing more comes of this one |
 | | No block has been late for 128 turns |
 
 Meanwhile it gives each block 4 s to come by its parts. It then asks only by height, and never ahead for a block whose parts are on their way.
@@ -39,14 +40,16 @@ Before that, requests for a decided block share one wait, which doubles.
 | 7; 800; 1.5 | 51 | 16 |
 | 7; 800; 1.2 | Never level in 70 s | 22 |
 | 4; 200; 1.3, after an outage of 15 s | 83 | 43 |
-| 10; 400; 1.3 | Not run | 76 |
+| 10; 400; 1.3 | Not run | 48 |
 
 These are single runs on the engine's test network. Each node then stayed level. A downtime window of under a few hundred blocks can still catch that first episode.
+On real processes, a validator that needs 2 Mbit/s of its 3 was down for 10 s, and signed 21 s after its restart.
 
 ## What failed
 
 - Waiting only for blocks that are known to be decided, and starting only at two blocks behind. The node learned both too late.
 - Ending the belief whenever a wait ran out. The copies already in the queue made it run out.
+- Not counting a quick copy against the belief if the block was whole. A restarted validator then waited 3 s for each certificate, and a random exam stalled for 14 s when its vote was needed. Three of 96 exams failed through wrong beliefs, and each now has an exit.
 - Going by the peers' heights for where parts resume after `Spare`. The clock is the better guide.
 - Waiting on a ledger with quick blocks. The eight heights that a node holds cover half a second there, and a validator with a slow disk was banned. So **quick ledgers have no such protection**.
 

@@ -116,6 +116,22 @@ func TestAValidatorAttendsOnALinkWithAFifthToSpare(t *testing.T) {
 	}
 }
 
+func TestAValidatorThatWronglyTakesItsLinkForThinSoonFetchesAgain(t *testing.T) {
+	c := &cluster{t: t, origin: providerOf(t, 7), snapshotStep: 1000}
+	c.launch(7)
+	m, entry := c.members[0], c.members[1]
+	pay := func() { entry.take(c.payments(2)...) }
+	m.shareLink(30*time.Second, m.shareLink(8*time.Second, 1<<30, pay)/8*3/2, pay)
+
+	c.loses = func(l letter, message *wire.Message) bool {
+		return l.to == m.index && (message.Certificate != nil || message.Vote != nil)
+	}
+	for range 20 {
+		c.pass(time.Second)
+		require.InDelta(t, entry.Head().Height, m.Head().Height, 5)
+	}
+}
+
 // asksBeside counts how often a validator that is far behind asks to be spared, while followers show it these keys.
 func asksBeside(t *testing.T, followers [][]chain.PublicKey) (asks int) {
 	c := &cluster{t: t, origin: providerOf(t, 4), snapshotStep: 1000}

@@ -87,7 +87,7 @@ func (s *Search) Advance(alarm *pace.Alarm) Found {
 	if found := s.fromLog(); found.InLog {
 		return found
 	}
-	if s.asks >= asksInVain && (h.Behind || h.Signed(chain.KindSkip)) && !h.HasProposedBlock() && alarm.Reached(h.RoundStart()+s.Pace.Period()) {
+	if s.asks >= asksInVain && (h.Behind || h.Signed(chain.KindSkip)) && !h.HasProposedBlock() && alarm.Reached(h.RoundStart()+max(s.Pace.Period(), longestWait/2)) {
 		s.asks = 0
 		s.Link.OnAskedInVain(h)
 	}
@@ -178,6 +178,7 @@ func (s *Search) byHeight(hold catchup.Hold, alarm *pace.Alarm) Found {
 		return Found{}
 	}
 	if found.Block != nil {
+		s.Link.OnFetched()
 		s.Work.VoteSignatures.Add(uint64(len(found.Header.Certificate.Signatures)))
 	}
 	return Found{Found: found}

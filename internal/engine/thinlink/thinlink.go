@@ -64,33 +64,50 @@ func (l *Link) OnSpare(p *peerset.Peer) { p.SparedUntil = l.Uptime() + Patience 
 // OnAskedInVain takes a block that is still missing long after several peers were asked for it. If its leader has kept
 // it from everyone, the round is skipped, and Weigh undoes this.
 func (l *Link) OnAskedInVain(h *height.Height) {
-	l.thinUntil, l.late = h.Turn+thinTurns, h.Round.Position
+	if !l.Peers.IsPathBroken(h.Leader()) {
+		l.thinUntil, l.late = h.Turn+thinTurns, h.Round.Position
+	}
+}
+
+// OnFetched takes a block that has come by its height. If that was quick, the link is not thin.
+func (l *Link) OnFetched() {
+	if now := l.Uptime(); l.gaveUpAt != 0 && now < l.gaveUpAt+Patience/4 {
+		l.thinUntil, l.lagsSince = 0, now
+	}
 }
 
 // IsThin reports whether the node takes its link for thin. It then asks for blocks only by height, within a budget of bytes.
 // Quick blocks come too fast for that: the parts that a node holds for later heights would cover no wait.
 func (l *Link) IsThin(h *height.Height) bool { return h.Turn < l.thinUntil && l.Pace.Gap() == 0 }
 
-// Weigh renews the node's belief in a thin link while blocks are late. It ends it on any sign against it: the last copy
-// came quickly, a round may have been lost for want of this node's vote, or the height does not end at all.
+// Weigh renews the node's belief in a thin link while blocks are late. It ends it on any sign against it:
+// news of later blocks is on time, a round may have been lost for want of this node's vote, or the height does not end.
 func (l *Link) Weigh(h *height.Height, alarm *pace.Alarm) {
 	if l.noteLag(h); !l.IsThin(h) {
 		return
 	}
-	cameQuickly := l.gaveUpAt != 0 && l.gaveUpAt <= h.OpenedAt && h.OpenedAt < l.gaveUpAt+Patience/4
 	wasSkipped := l.late.Height == h.Number && l.late.Round < h.Round.Round
 	switch block := h.Round.Block; {
-	case cameQuickly || wasSkipped || alarm.Reached(h.Due+4*Patience):
+	case l.hasNoQueue(h, alarm.Now) || wasSkipped || alarm.Reached(h.Due+4*Patience):
 		l.thinUntil, l.lagsSince = 0, alarm.Now
 	case !h.Leads() && block.Proposal() != nil && !block.IsWhole() && alarm.Reached(h.RoundStart()+l.Pace.Retry()):
 		l.thinUntil, l.late = h.Turn+thinTurns, h.Round.Position
 	}
 }
 
+func beganOnTime(h *height.Height) bool { return h.EnteredAt.Since(h.Parent.Time).Std() < Patience/2 }
+
+// hasNoQueue reports whether the last block and the news of later ones are on time, while nothing more comes of this one.
+func (l *Link) hasNoQueue(h *height.Height, now time.Duration) bool {
+	stream := h.Round.Block.Stream()
+	return beganOnTime(h) && h.IsHistory() && h.Number >= l.partsFrom && h.NetworkHeight >= l.heightIn(h, 0) &&
+		now > max(stream.GrewAt, stream.HeardAt, h.OpenedAt)+Patience/2
+}
+
 // noteLag takes the link for thin if a member stays late while the ledger goes on without it. A good link closes a short gap sooner.
 func (l *Link) noteLag(h *height.Height) {
 	switch {
-	case h.EnteredAt.Since(h.Parent.Time).Std() < Patience/2 || h.Self < 0 || !slices.Contains(h.Parent.Absent, h.Member(h.Self).Name):
+	case beganOnTime(h) || h.Self < 0 || !slices.Contains(h.Parent.Absent, h.Member(h.Self).Name):
 		l.lagsSince = 0
 	case l.lagsSince == 0:
 		l.lagsSince = h.OpenedAt
@@ -101,14 +118,14 @@ func (l *Link) noteLag(h *height.Height) {
 
 // AwaitsParts reports whether a thin link may still be bringing the block. The news that it is decided may be in the same queue.
 func (l *Link) AwaitsParts(h *height.Height, alarm *pace.Alarm) bool {
-	if !l.IsThin(h) || h.Number < l.partsFrom {
+	if l.gaveUpAt = 0; !l.IsThin(h) || h.Number < l.partsFrom {
 		return false
 	}
-	until := h.Due + h.Leeway + min(2*Patience, l.Pace.Period()*peerset.EarlyHeights*3/4)
-	if l.gaveUpAt = 0; alarm.Reached(until) && !h.Round.Block.IsWhole() {
+	wait := min(2*Patience, l.Pace.Period()*peerset.EarlyHeights*3/4)
+	if until := h.Due + h.Leeway + wait; alarm.Reached(until) {
 		l.gaveUpAt = until
 	}
-	return alarm.Now < until
+	return l.gaveUpAt == 0
 }
 
 // Streaming returns the first block after that of h which a thin link should bring by its parts, or 0.
