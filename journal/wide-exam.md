@@ -69,3 +69,5 @@ All 5,642,000 transactions were saved, and the three audits passed.
 So the first answer is no: five of eleven phases miss 2 s. A freeze, its thaw and a one-way cut are worse than in 0.2.0. Their slowest blocks took two or three rounds, and lost
 about 2.5 s before any leader stamped them. The second answer is 347 ms at p50 and 655 ms at p99, against a goal of 300 and 450. Its slowest calm blocks waited 100 ms more for their last shard.
 A validator took 0.81 cores, against 0.78.
+
+The regressions were then traced in the simulator, and mended there. But the simulator had missed them at first, so the same machines must say whether the mends hold.
