@@ -83,4 +83,4 @@ Once any key's own account on a ledger has a keychain, every plain payment there
 
 - The block log packs only plain transactions. A block that holds any other is stored unpacked, and so takes more disk. Packages `blockstore` and `fields` therefore still know the plain layout.
 - The reads that authorize a transaction do not count toward a large state's limit on keys. The work of its signatures bounds them.
-- The simulator, the witness and the load generator send only plain transactions.
+- The simulator and the witness send only plain transactions. `harbor-lab load --signers` sends the others, but has not been run among 150 validators.
