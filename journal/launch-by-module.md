@@ -60,6 +60,13 @@ TypeScript runs the original module on the page's own engine. Three ways to stop
 
 So TypeScript cannot prove that a query ran out of fuel. It also has a second copy of the bank's keys, which a test holds to the node's answers.
 
+## Trials
+
+Each ran once, on four busy cores.
+
+- On a network of four that was founded by hand, the auction made its first block 0.9 s after the last approval. The validator that had not voted loaded the upgrade 1.0 s after the last vote. A fifth validator then joined, fetched both versions and signed.
+- Under 500 transactions a second, `items` moved to a module while one node was paused, and was then upgraded. One node was killed at the upgrade, and another after its home's modules were deleted. All 60,000 transactions were saved, and the audit found no violation. The longest gap between blocks was 7 s.
+
 ## What failed, and wrong guesses
 
 - wazero's cache has a checksum, so damaged machine code was expected to give an error. A test that changed one byte ended in a segmentation fault: the checksum leaves out the table of functions. The shelf now seals the whole folder.
