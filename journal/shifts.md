@@ -62,6 +62,9 @@ A halt ended within 0.5 s of the relays' return, by a block with the standby's v
 - **That a dead address refuses or times out.** A frozen process still accepts connections, so nobody tried a name's second address. Peers and the Go client now move on from one that stays silent.
 - **That a change of shift may drop the pool, as a restart does.** Clients send again, but the simulator sends once, and a primary's return is no fault. The ready transactions now pass to the next engine.
 - **That a replaced host hears it from the signer first.** It may see its successor's vote sooner, and used to report a stolen key. It now stops signing at once, but says so only if it is still on shift 5 s later.
+- **That a locked block is always with a validator.** Its voters may all have been replaced. The search asked one other peer after each pass, and in one simulated run had not reached the holder
+  in 90 s. A stalled ledger now asks eight peers without a seat at a time.
+- **That a follower regains touch by itself.** One validator's claim to be far ahead kept it out until a reader came, and a standby has none. It now asks for echoes in that case.
 
 The slower signer also led the simulator to a panic that any node could have met: a part's signature came back after the set had shrunk.
 

@@ -25,6 +25,8 @@ type fetch struct {
 	tries int
 	askAt time.Duration
 	asked []*peerset.Peer
+	// outsidersAsked counts the questions to peers without a seat.
+	outsidersAsked int
 }
 
 // isPromising holds until a near peer and one from anywhere have both failed. The height may then have been decided
@@ -118,7 +120,22 @@ func (s *Search) nextHolders(now time.Duration) (next []*peerset.Peer) {
 	if p := s.Peers.Next(func(*peerset.Peer) bool { return true }); p != nil {
 		next = append(next, p)
 	}
+	// A ledger may stand still for a block whose voters have all been replaced by their standbys, and now only follow.
+	if now > s.height.Due+pace.StalledAfter {
+		next = append(next, s.nextOutsiders(next)...)
+	}
 	return next
+}
+
+// nextOutsiders takes the peers without a seat a few at a time. It keeps its own turn, since Peers.Next moves with every other question.
+func (s *Search) nextOutsiders(except []*peerset.Peer) (few []*peerset.Peer) {
+	const atOnce = 8
+	all := slices.DeleteFunc(slices.Clone(s.Peers.All()), func(p *peerset.Peer) bool { return p.Seat >= 0 || slices.Contains(except, p) })
+	for range min(atOnce, len(all)) {
+		few = append(few, all[s.fetch.outsidersAsked%len(all)])
+		s.fetch.outsidersAsked++
+	}
+	return few
 }
 
 // nextHolder returns a peer that should hold the block and has not been asked, or nil. The nearest answers soonest, but

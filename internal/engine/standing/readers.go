@@ -52,7 +52,9 @@ func (f *Proof) Await(need Need, now time.Duration, done func(isCurrent bool)) {
 
 // wanted returns the uptime after which peers must have spoken, for the readers and for touch.
 func (f *Proof) wanted(height uint64) (since time.Duration, isWanted bool) {
-	if f.Touch.lost && (len(f.readers) > 0 || f.WholeSet && f.Touch.mayReturn(height)) {
+	// A follower waits for a young block, unless that is of no use.
+	asksUnbidden := f.WholeSet || f.Touch.isGainsaid
+	if f.Touch.lost && (len(f.readers) > 0 || asksUnbidden && f.Touch.mayReturn(height)) {
 		since, isWanted = f.Touch.lostAt, true
 	}
 	for _, r := range f.readers {

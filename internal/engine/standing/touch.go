@@ -41,6 +41,8 @@ type Touch struct {
 	asked, answered uint64
 	waves           int
 	lost            bool
+	// isGainsaid means that the last young block did not end that loss, since a validator claims to be far ahead.
+	isGainsaid bool
 	// lostAt is when the node last lost touch.
 	lostAt time.Duration
 	// collectors were sent this node's skip, and should have acknowledged it by checkAt.
@@ -83,6 +85,7 @@ func (t *Touch) Progress(height uint64, headAge, overdueAt, now time.Duration) {
 	t.noticeFreeze(now)
 	isAhead := func(p *peerset.Peer) bool { return p.Seat >= 0 && Trails(height, p.Claimed) }
 	if t.lost && (headAge > youngHead || slices.ContainsFunc(t.Peers.All(), isAhead)) {
+		t.isGainsaid = headAge <= youngHead
 		return
 	}
 	*t = Touch{
