@@ -10,8 +10,8 @@
 set -euo pipefail
 PATH=$(cd "$1" && pwd):$PATH accounts=$2
 shift 2
-work=$(mktemp -d) near=hb$$-near far=hb$$-far started=()
-trap 'kill "${started[@]}" 2>/dev/null; wait; ip netns del $near; ip netns del $far; rm -rf "$work"' EXIT
+work=$(mktemp -d) near=hb$$-near far=hb$$-far
+trap 'kill $(jobs -p) 2>/dev/null; wait; ip netns del $near; ip netns del $far; rm -rf "$work"' EXIT
 export HARBOR_HOME=$work/home
 
 ip netns add $near && ip netns add $far
@@ -29,11 +29,9 @@ ln -s "$HARBOR_HOME"/devnet/{plan.json,v3} "$work/far/devnet"
 spaces=("$near" "$near" "$near" "$far")
 for i in 0 1 2 3; do
   ip netns exec "${spaces[i]}" harbor validator run --home "$HARBOR_HOME/devnet/v$i" >"$work/v$i.log" 2>&1 &
-  started+=($!)
   [ -n "${CACHED:-}" ] || while sleep 1; do
     find "$HARBOR_HOME/devnet/v$i" -name 'paged-*' -exec dd if={} iflag=nocache count=0 \; 2>/dev/null || true
   done &
-  started+=($!)
 done
 
 nodes() {
@@ -68,7 +66,6 @@ measure() {
 strike() {
   "${load[@]}" --rate 2000 --duration 1h --drain 1s >/dev/null 2>&1 &
   local loading=$! began
-  started+=("$loading")
   sleep $((5 + RANDOM % 15))
   fault kill
   "$@"
