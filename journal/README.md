@@ -145,6 +145,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [state-tree](state-tree.md) | The state is a crit-bit trie |
 | [flat-state](flat-state.md) | A block copies the trie's paths in batches, so readers need no lock |
 | [state-on-disk](state-on-disk.md) | A node saves snapshots and replays blocks, and does not write its state at every block |
+| [paged-nodes](paged-nodes.md) | Peers fetch checkpoints and mend pages; what a hundred million accounts cost a real node |
 | [paged-state](paged-state.md) | A large state lies on disk in pages, with the trie as its cache |
 | [block-log](block-log.md) | Blocks lie in plain files of 512 heights each |
 | [written-once](written-once.md) | A block is written once, at its vote, and pruning keeps certificates until the horizon |

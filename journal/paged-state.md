@@ -1,5 +1,7 @@
 # A state in pages
 
+What this left to do is taken up in [a hundred million accounts on real nodes](paged-nodes.md).
+
 ## The problem
 
 A node held its state in memory and saved it whole. With 50 million accounts it took 5.8 GiB and wrote 1.2 TB of snapshots a day.

@@ -88,7 +88,7 @@ export_under_load() {
 # The mark is what a node leaves once it has met the damage.
 damage() {
   local file
-  file=$(find "$(nodes dir | tail -n 1)" -name 'paged-*.pages-*' -size +8M -size -13M | shuf -n 1)
+  file=$(find "$(nodes dir | tail -n 1)" -name 'paged-*.pages-*' -size +8M -printf '%s %p\n' | sort -n | awk 'NR == 1 { print $2 }')
   dd if=/dev/zero of="$file" bs=4096 seek=1000 count=1 conv=notrunc status=none
   touch "${file%pages-*}doubted"
 }
