@@ -80,6 +80,8 @@ On real machines the largest validators also ran late. Neither is mended here.
 Among 150 simulated validators, before the changes to dead leaders' rounds, 16 faults of a minority or between regions were each run for 4 s and 12 s in both placements. They include kills, power cuts, freezes, and full, one-way and mute cuts.
 Of those 64 runs, one was over 2 s during its fault, at 2.3 s, and two after it, at 2.1 and 2.2. That leaves out users inside a region that is away. The load was 200 tx/s on one ledger.
 
+With all changes, the same 16 were run for 8 s in both placements. The worst p99 was 1,943 ms during a fault, and 1,402 after one. A cut minority with scattered mute links besides still gave 2,495.
+
 The bound on messages now holds among 150, without any margin: 100 in the worst second, where 100 are allowed.
 
 The tester's own scenes were run again, with 13 real validators and both releases side by side on a loaded machine. These are the longest gaps in seconds.
