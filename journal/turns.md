@@ -52,6 +52,7 @@ All are at 2,000 tx/s with a gap of 70 ms, and each row is one run. "Shared" is 
 | --- | --- | --- | --- | --- | --- |
 | The simulator | 150 | 236 to 333 | 395 to 427 | 0.12 | By region |
 | A machine each | 150 | 347 | 655 | 0.09 | Before the cure for riders, below |
+| A machine each | 150 | 357 | 559 | | After it |
 | Shared | 150 | 499 | 871 | 0.10 | The first version. Two more runs gave a p99 of 875 and 1,335 |
 | Shared | 150 | 451 | 795 | 0.10 | A turn keeps its collectors, nodes collect garbage at different times, and riders are cured |
 | Shared | 150 | 751 | 2,143 | 0.09 | The same, while the host withheld 79 core-seconds |

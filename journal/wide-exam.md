@@ -71,3 +71,23 @@ about 2.5 s before any leader stamped them. The second answer is 347 ms at p50 a
 A validator took 0.81 cores, against 0.78.
 
 The regressions were then traced in the simulator, and mended there. But the simulator had missed them at first, so the same machines must say whether the mends hold.
+
+The second run, at `82a2a561`, had the same schedule on new machines, whose proctor was of family 26. Again every transaction was saved, and the audits passed.
+
+| p99 in ms, while | Median ledger | Worst ledger | Quill, with quick blocks |
+| --- | --- | --- | --- |
+| All is calm | 1,303 | 1,319 | 559 |
+| The largest validator is cut off | 1,295 | 1,343 | 1,199 |
+| It returns | 1,303 | 1,511 | 531 |
+| 30% of the power is frozen | 1,519 | 1,727 | 1,623 |
+| It thaws | 1,407 | **2,223** | **2,223** |
+| Two regions lose each other | 1,839 | **3,087** | 1,887 |
+| That heals | 1,319 | 1,567 | 779 |
+| A region is not heard | **2,127** | **3,487** | **2,383** |
+| It is heard again | **2,591** | **4,863** | **3,615** |
+| The far region is cut off | 1,223 | **2,111** | 1,295 |
+| It returns | 1,367 | 1,503 | 1,215 |
+
+The freeze is mended. The one-way cut is better, but still worse than in 0.2.0. Its healing did not improve, although the simulator had gone from 2.9 s to 1.6. In that phase the busiest
+validator sends 293 Mbit/s, and the slowest block loses 2.1 s between its stamp and a quorum having the proposal. Both runs show that, so the next thing to try is to see what delays a proposal
+while a region catches up.
