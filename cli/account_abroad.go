@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/spf13/cobra"
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
 )
 
@@ -25,6 +28,30 @@ func (p *program) keysAtHome(ctx context.Context, name string) (account chain.Ad
 		keys, err = p.keysOn(ctx, byID(line.Heir), account)
 	}
 	return account, keys, err
+}
+
+// checkNoneInvited fails if a shared account's keys at home could still open it on another ledger. A ledger that is
+// silent is passed over, since replacing a stolen key cannot wait for it.
+func (p *program) checkNoneInvited(ctx context.Context, account chain.Address, keys chain.Hash) error {
+	if _, isShared := account.Home(); !isShared {
+		return nil
+	}
+	records, _ := p.ledgerRecords(ctx)
+	invited := make([]error, len(records))
+	var asking sync.WaitGroup
+	for i, record := range records {
+		asking.Go(func() {
+			if record.State != provider.StateRunning {
+				return
+			}
+			if there, _ := p.keysOn(ctx, byID(record.ID), account); there.Value.Invited == keys {
+				invited[i] = fmt.Errorf("the keys that you remove could still open the account on %s, to which it is invited; "+
+					"run `harbor account open` there first, and then change the keys on both ledgers", record.Name)
+			}
+		})
+	}
+	asking.Wait()
+	return cmp.Or(invited...)
 }
 
 func (p *program) accountInviteCommand() *cobra.Command {
@@ -47,6 +74,14 @@ created, which names its keys. Within a day, run "harbor account open". Until th
 		}
 		remittance.To, remittance.Memo = account, keys.Value.Invitation()
 		if err := s.address(ctx, &remittance, byID(keys.LedgerID), *destination, *asset); err != nil {
+			return err
+		}
+		there, err := p.keysOn(ctx, byID(remittance.Ledger), account)
+		if err == nil && there.Value.Threshold > 0 {
+			err = fmt.Errorf("%s is open on %s already, under %d of %s, and an invitation would not change that; use `harbor account change` there",
+				s.from, there.Ledger, there.Value.Threshold, joinNames(there.Value.Keys, p.addressBook().name))
+		}
+		if err != nil {
 			return err
 		}
 		receipt, err := s.submit(ctx, byID(keys.LedgerID), app.SendTransfer.With(remittance))

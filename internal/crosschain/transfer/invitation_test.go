@@ -79,7 +79,7 @@ func TestKeysSessionsAndProposalsOutliveATakeover(t *testing.T) {
 	w.must(w.tessel, "carol", app.OpenInvited.With(app.Opening{Account: treasury, Keychain: officers}))
 }
 
-func TestAForgottenInvitationGivesRemovedKeysNothing(t *testing.T) {
+func TestAnInvitationLapsesAndLetsNobodyElsePayTheAccount(t *testing.T) {
 	w, treasury := newTreasury(t)
 	require.Empty(t, w.tryAs(w.quill, treasury, sendTo(w.Provider, treasury, 9, officers.Invitation()), "alice", "bob"))
 	require.Equal(t, "account_has_no_key", w.fateOf(w.quill, "carol", sendTo(w.Provider, treasury, 500, "")))
