@@ -65,6 +65,27 @@ These timings began the search. They are of 150 validators in three regions, on 
 That pair was never reproduced. With 40 validators on 1.4 cores, release 0.3.0 had a p99 of 42 s and this code 35 s. On 1.15 cores it saved 1,466 a second and this code 1,158, before blocks could grow.
 With 150 on 4.8 cores both collapsed, to 203 and 512 a second. All three are single runs of `scripts/overload.sh host`.
 
+## Timed in turn with 0.3.0
+
+These are three runs each of `scripts/overload.sh`, at `82a2a561` on a 32-core AMD EPYC. The first five rows ran side by side for 20 s, and the last alone for 10. Release 0.3.0's first and third runs lost more processor time to other tenants.
+
+| Saved a second, at blocks a second | Offered | 0.3.0 | Now |
+| --- | --- | --- | --- |
+| Full machines | 2,700 | 1,684 at 0.75; 2,700 at 1.00; 2,700 at 1.00 | 2,700 at 1.00; 2,700 at 0.95; 2,700 at 1.00 |
+| | 8,000 | 1,090 at 0.55; 3,283 at 0.95; 1,460 at 0.90 | 2,893 at 1.00; 3,279 at 1.00; 2,549 at 0.95 |
+| | 27,000 | 778 at 0.60; 1,936 at 0.65; 1,403 at 0.85 | 2,249 at 0.95; 2,441 at 0.90; 2,509 at 0.90 |
+| Full links | 8,000 | 343, 405 and 225, at 0.10 | 2,424 at 1.00; 1,557 at 0.85; 2,004 at 0.95 |
+| | 26,000 | 96, 50 and 241, at 0.10 or less | 1,546 at 0.80; 1,943 at 0.90; 2,267 at 1.00 |
+| Four validators without limits: p99 in ms, with all saved | 100,000 | 2,271; 1,607; 1,719 | 2,351; 1,815; 2,975 |
+
+- Against the best rate of any run, 3,283, the median is 88% at 8,000 offered and 74% at 27,000. The goal was 90%.
+- **Just under capacity, waits are worse.** At 2,700 offered the p99 was 4.4 to 5.1 s. Release 0.3.0 had 1.4 and 1.9 s in the runs that it survived.
+- **Full links may have regressed.** The controller alone gave 2,535 to 2,626 at 1.00. That was another script, over 40 s, and the two were not timed in turn. One run of that script with this code gave 1250 at 1.01.
+- In one earlier pair, offered 150,000, release 0.3.0 saved 32,119 a second and this code 88,862.
+
+One run of `scripts/overload.sh faults` had ten validators, 10,000 tx/s with bursts of 20,000, and 24,700 reads answered a second. The worst p99 of three ledgers was 1,087 ms as three validators died, 1,319 as they stalled,
+and 1,359 as they returned with empty disks. The longest wait was 2.1 s. That is without distance, and leaves out the waits of the bursts' own transactions.
+
 ## The limit on a backlog stays
 
 It was to be deleted. Four simulated ledgers shared a core, and a region returned after 20 s.
@@ -83,3 +104,7 @@ It was to be deleted. Four simulated ledgers shared a core, and a region returne
 - **That what a full block leaves out is last in line at the next leader, for ever.** Holding it back for a height changed nothing. The new test had counted refusals as acceptances.
 - Offering 85% of the cores, in place of two thirds, saved 2,507 against 2,675 on real full machines. A larger block for a late leader saved 2,490.
 - Twice the room for a backlog at the door let an accepted transaction wait for 21 blocks on 1 Mbit/s.
+
+## Random exams
+
+Of 250 from seed 63000, two broke the bound on waits as the network settled: 63123 and 63129. Neither has been traced.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,23 +9,17 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/engine"
+	"harbor/internal/knownbug"
 	"harbor/internal/lab/schedule"
 )
 
 // lapses has one more user hand each honest node two payments a second, and never send one again. It returns how many
 // of those were accepted, and how many of the accepted were not saved.
-//
-// A door cannot allow for a cut that it has not noticed, so what was accepted before then does not count.
-func lapses(t *testing.T, x Exam, faults string, lifetime chain.Duration) (accepted, lapsed int) {
-	const noticedWithin = 5 * time.Second
+// Those that were accepted at a time for which excused holds, counted from the start of the first phase, are left out.
+func lapses(t *testing.T, x Exam, faults string, excused func(at time.Duration) bool) (accepted, lapsed int) {
+	const lifetime = 10 * chain.Second
 	var taken []*order
-	countsFrom := measuringStart
 	played := must(schedule.Parse(faults))
-	for _, fault := range played.Faults {
-		if fault.Kind == schedule.Cut {
-			countsFrom = measuringStart + fault.At + noticedWithin
-		}
-	}
 	x.beside = func(l *load) {
 		w, c := l.world, l.ledgers[0].chronicle
 		w.every(time.Second/2, func() {
@@ -34,7 +29,7 @@ func lapses(t *testing.T, x Exam, faults string, lifetime chain.Duration) (accep
 				}
 				o := w.sign(c, users[0], "", lifetime, w.pay())
 				n.process.takeAtCost([]*order{o}, false, func(answers []engine.Admission) {
-					if answers[0].Err == nil && w.now >= countsFrom {
+					if answers[0].Err == nil && !excused(w.now-measuringStart) {
 						taken, l.open = append(taken, o), l.open+1
 						w.after(lifetime.Std()+time.Second, func() { l.open-- })
 					}
@@ -51,6 +46,8 @@ func lapses(t *testing.T, x Exam, faults string, lifetime chain.Duration) (accep
 	return len(taken), lapsed
 }
 
+const floodAndCut = "at 0s for 20s burst quill 4000\nat 5s for 15s cut A C"
+
 func TestAnOverloadedLedgerSavesWhatItsNodesAccept(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each case takes several seconds")
@@ -63,17 +60,33 @@ func TestAnOverloadedLedgerSavesWhatItsNodesAccept(t *testing.T) {
 		"full links":           {10, 4, 10, "at 0s for 20s burst quill 4000"},
 		"full machines":        {7, 500, 20, "at 0s for 20s cpu-limit all 0.1\nat 5s for 15s burst quill 5000"},
 		"links never measured": {4, 1, 5, "at 0s for 20s burst quill 2000"},
-		"across a cut":         {10, 4, 10, "at 0s for 20s burst quill 4000\nat 5s for 15s cut A C"},
+		"across a cut":         {10, 4, 10, floodAndCut},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			x := DefaultExam()
 			x.Validators, x.UplinkMbit, x.Scale, x.Cores, x.Rate = c.validators, c.mbit, c.scale, 1, 30
 			for x.Seed = 1; x.Seed <= 2; x.Seed++ {
-				accepted, lapsed := lapses(t, x, "phase full 20s\n"+c.faults, 10*chain.Second)
+				accepted, lapsed := lapses(t, x, "phase full 20s\n"+c.faults, func(at time.Duration) bool {
+					// The next test has those that a node accepts before it can have noticed the cut.
+					return c.faults == floodAndCut && at < 10*time.Second
+				})
 				require.Zero(t, lapsed, "of %d with seed %d", accepted, x.Seed)
 				require.Positive(t, accepted)
 			}
 		})
 	}
+}
+
+func TestAFullLedgerSavesWhatItAcceptedJustBeforeACut(t *testing.T) {
+	x := DefaultExam()
+	x.Validators, x.UplinkMbit, x.Scale, x.Cores, x.Rate = 10, 4, 10, 1, 30
+	const faults = "phase full 20s\n" + floodAndCut
+	broken := firstBreach(t, x, faults, func(x Exam) string {
+		if accepted, lapsed := lapses(t, x, faults, func(time.Duration) bool { return false }); lapsed > 0 {
+			return fmt.Sprintf("%d of %d expired", lapsed, accepted)
+		}
+		return ""
+	})
+	knownbug.Expect(t, "accepted-expires-after-cut", func(t require.TestingT) { require.Empty(t, broken) })
 }
