@@ -80,7 +80,7 @@ These are three runs each of `scripts/overload.sh`, at `82a2a561` on a 32-core A
 
 - Against the best rate of any run, 3,283, the median is 88% at 8,000 offered and 74% at 27,000. The goal was 90%.
 - **Just under capacity, waits are worse.** At 2,700 offered the p99 was 4.4 to 5.1 s. Release 0.3.0 had 1.4 and 1.9 s in the runs that it survived.
-- **Full links may have regressed.** The controller alone gave 2,535 to 2,626 at 1.00. That was another script, over 40 s, and the two were not timed in turn. One run of that script with this code gave 1250 at 1.01.
+- **Full links may have regressed.** The controller alone gave 2,535 to 2,626 at 1.00. That was another script, over 40 s, and the two were not timed in turn. One run of that script with this code gave 1,250 at 1.01, on four cores that it shared with a test run.
 - In one earlier pair, offered 150,000, release 0.3.0 saved 32,119 a second and this code 88,862.
 
 One run of `scripts/overload.sh faults` had ten validators, 10,000 tx/s with bursts of 20,000, and 24,700 reads answered a second. The worst p99 of three ledgers was 1,087 ms as three validators died, 1,319 as they stalled,
