@@ -78,7 +78,7 @@ These are single runs on a busy machine (AMD EPYC), with four validators and the
 
 Then 60,000 of all five kinds were sent while one validator, and later all four, were killed and restarted. Each payment of a treasury was signed by two different quorums, and sent through two nodes. Exactly 60,000 were paid, and the audit passed.
 
-`BenchmarkBlock` of plain payments gives the same state and results as before. It allocates 33 more bytes for each, of 905. In nine runs in turn on that machine, its median was 5.8 µs before and 6.0 µs after, but runs of one build ranged from 4.1 to 6.3.
+`BenchmarkBlock` of plain payments gives the same state and results as before. It allocates 33 more bytes for each, of 905. Six runs in turn on a quiet AMD EPYC, without signature checks, gave a median of 5.79 µs before and 5.95 µs after. That is 2.7% more, and includes issued currencies, quick blocks and the limit on keys. Runs ranged from 5.12 to 6.33 µs before, and from 5.15 to 6.14 after, so they cannot settle a bound of 3%.
 Once any key's own account on a ledger has a keychain, every plain payment there takes one more look at the state. That was not timed.
 
 ## What is left
