@@ -266,6 +266,8 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The READM
 
 ### Bugs: stake and transfers
 
+- **Shared accounts:**
+  [invitation-outlives-its-keys](bug-invitation-outlives-its-keys.md)
 - **Who pays for downtime:**
   [ban-makes-order-of-reports-matter](bug-ban-makes-order-of-reports-matter.md), [cutoff-in-pause-spares-leavers](bug-cutoff-in-pause-spares-leavers.md), [early-leaver-skips-downtime-slash](bug-early-leaver-skips-downtime-slash.md),
   [halt-moves-outage-start](bug-halt-moves-outage-start.md), [known-09-downtime-lost-at-retirement](bug-known-09-downtime-lost-at-retirement.md), [known-10-downtime-dodged](bug-known-10-downtime-dodged.md),

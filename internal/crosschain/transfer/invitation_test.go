@@ -8,6 +8,7 @@ import (
 	"harbor/app"
 	"harbor/apps/payments"
 	"harbor/chain"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -89,4 +90,12 @@ func TestAnInvitationLapsesAndLetsNobodyElsePayTheAccount(t *testing.T) {
 	w.Step()
 	require.Equal(t, "account_not_invited", w.Attempt("carol", app.OpenInvited.With(app.Opening{Account: treasury, Keychain: officers})))
 	require.Zero(t, ledgertest.Ask(w.Provider, app.AccountKeys, app.BalanceRequest{Account: treasury}).Invited)
+}
+
+func TestKeysThatWereReplacedAtHomeOpenNoAccountElsewhere(t *testing.T) {
+	w, treasury := newTreasury(t)
+	require.Empty(t, w.tryAs(w.quill, treasury, sendTo(w.tessel, treasury, 9, officers.Invitation()), "alice", "bob"))
+	require.Empty(t, w.tryAs(w.quill, treasury, app.SetKeys.With(ledgertest.Keychain(1, "alice")), "alice", "bob"))
+	failure := w.try(w.tessel, "carol", app.OpenInvited.With(app.Opening{Account: treasury, Keychain: officers}))
+	knownbug.Expect(t, "invitation-outlives-its-keys", func(t require.TestingT) { require.NotEmpty(t, failure) })
 }
