@@ -30,9 +30,9 @@ func (p *program) keysAtHome(ctx context.Context, name string) (account chain.Ad
 	return account, keys, err
 }
 
-// checkNoneInvited fails if a shared account's keys at home could still open it on another ledger. A ledger that is
+// checkNoneInvited fails if a shared account's present or earlier keys could still open it on another ledger. A ledger that is
 // silent is passed over, since replacing a stolen key cannot wait for it.
-func (p *program) checkNoneInvited(ctx context.Context, account chain.Address, keys chain.Hash) error {
+func (p *program) checkNoneInvited(ctx context.Context, account chain.Address) error {
 	if _, isShared := account.Home(); !isShared {
 		return nil
 	}
@@ -44,8 +44,8 @@ func (p *program) checkNoneInvited(ctx context.Context, account chain.Address, k
 			if record.State != provider.StateRunning {
 				return
 			}
-			if there, _ := p.keysOn(ctx, byID(record.ID), account); there.Value.Invited == keys {
-				invited[i] = fmt.Errorf("the keys that you remove could still open the account on %s, to which it is invited; "+
+			if there, _ := p.keysOn(ctx, byID(record.ID), account); there.Value.Invited != (chain.Hash{}) {
+				invited[i] = fmt.Errorf("its old keys could still open the account on %s, to which it is invited; "+
 					"run `harbor account open` there first, and then change the keys on both ledgers", record.Name)
 			}
 		})
