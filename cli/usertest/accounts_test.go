@@ -23,7 +23,9 @@ func TestATreasuryOfTwoOfThreeOnTwoLedgers(t *testing.T) {
 
 	// Erin's machine approves a proposal, and then a file.
 	require.EqualValues(t, 1, sh.json(payDave + " --sign-with alice --propose --memo rent")["proposal"])
-	erin.await("her node has it", func() bool { return len(erin.json("account show treasury --ledger quill").list("proposals")) == 1 })
+	erin.catchUpWith(sh, "provider")
+	erin.catchUpWith(sh, "quill")
+	require.Len(t, erin.json("account show treasury --ledger quill").list("proposals"), 1)
 	require.Contains(t, erin.run("account show treasury --ledger quill"), `pay {"to":"`+dave+`","amount":5}`)
 	receipt := erin.run("--json account approve 1 --sign-with erin" + treasury)
 	require.Equal(t, "rent", sh.json("receipt verify", sh.file(receipt))["memo"])

@@ -25,6 +25,15 @@ func (sh shell) plainHome(keys ...string) shell {
 	return user
 }
 
+// catchUpWith waits until this home has seen all that another has of a ledger. Each command picks a node at random,
+// which may lag, and a home refuses only what is older than it has seen itself.
+func (sh shell) catchUpWith(other shell, ledger string) {
+	sh.Helper()
+	heightFor := func(user shell) float64 { return user.json("query supply --ledger " + ledger)["height"].(float64) }
+	seen := heightFor(other)
+	sh.await("a node of "+ledger+" has what another user saw", func() bool { return heightFor(sh) >= seen })
+}
+
 // total returns the verified answer of a ledger of tally.
 func (sh shell) total(ledger string) any {
 	sh.Helper()
@@ -94,7 +103,7 @@ func TestALedgerOfModulesLivesOnWithoutItsBuilder(t *testing.T) {
 	studio.run("keys import bob", sh.home.Path("keys", "bob.key"))
 	studio.refuse("the module is refused", launch+sh.file("no module"))
 	studio.run(launch+third, "--init", "@"+sh.file(`{"start": 1000}`))
-	sh.awaitRunning("game")
+	player.awaitRunning("game")
 	player.run("tx call add 1 --ledger game --from bob step", `{"by": 1}`)
 	require.Contains(t, player.refuse("failed", "tx call loop {} --ledger game --from bob"), "too_much_work")
 	require.Contains(t, player.refuse("failed", "tx call recurse 0 --ledger game --from bob"), "application_panic")
@@ -103,11 +112,15 @@ func TestALedgerOfModulesLivesOnWithoutItsBuilder(t *testing.T) {
 
 	// An upgrade, which one validator's node sleeps through. A native ledger moves to the same module.
 	sh.run("consumer launch old --app tally --from alice --fund bob=5")
+	player.catchUpWith(sh, "provider")
+	studio.catchUpWith(player, "provider")
 	player.run("tx call add 1 --ledger old --from bob")
 	sh.await("v3 runs the ledger", func() bool { return sh.nodeOf("v3", "game").API != "" })
 	require.NoError(t, devnet.Control(sh.home, "v3").Hold(t.Context(), "game"))
 	studio.run("consumer upgrade game --from alice --module", fourth)
 	vote := regexp.MustCompile("`harbor (.*)`").FindStringSubmatch(studio.run("consumer upgrade old --from alice --module", fourth))[1]
+	player.catchUpWith(studio, "provider")
+	sh.catchUpWith(studio, "provider")
 	require.Contains(t, player.run("app verify testdata/tally/v4 --ledger old --proposal"), newest)
 	for _, gone := range []string{string(studio.home), third, fourth} {
 		require.NoError(t, os.RemoveAll(gone))
@@ -116,6 +129,7 @@ func TestALedgerOfModulesLivesOnWithoutItsBuilder(t *testing.T) {
 	sh.vote(vote)
 	for ledger, want := range map[string]int{"game": 1010, "old": 6} {
 		sh.awaitVersion(ledger, 4)
+		player.catchUpWith(sh, "provider")
 		player.run("tx call add 1 --from bob --ledger " + ledger)
 		require.EqualValues(t, want, player.total(ledger))
 		sh.awaitConfined("v1", ledger)
@@ -144,10 +158,13 @@ func TestALedgerOfModulesLivesOnWithoutItsBuilder(t *testing.T) {
 	sh.retire("game")
 	sh.awaitEnd("game")
 	heir, state := sh.plainHome("carol"), filepath.Join(t.TempDir(), "state")
+	heir.catchUpWith(sh, "provider")
 	sh.await("the last state is exported", func() bool { return heir.json("consumer export game --out", state)["final"] == true })
 	heir.run("consumer launch heir --from carol --wait 0 --state", state)
+	sh.catchUpWith(heir, "provider")
 	sh.vote("consumer approve heir --takes-over game")
 	sh.awaitRunning("heir")
+	player.catchUpWith(sh, "provider")
 	player.run("tx call add 1 --ledger heir --from bob")
 	require.EqualValues(t, 1014, player.total("heir"))
 	require.Equal(t, sh.json("keys show alice")["address"], sh.json("consumer show heir")["owner"], "a takeover does not change the owner")

@@ -182,8 +182,11 @@ func TestTheFirstBeatOfEveryConnectionIsAnswered(t *testing.T) {
 	t.Parallel()
 	v := newVault(t, signerhost.Create)
 	alpha := v.allow("alpha")
-	beats(t, alpha, v.quill)()
+	// This line keeps the record open. To open it takes the disk, which may be slower than a beat's patience.
+	keepOpen := beats(t, alpha, v.quill)
+	eventually(t, func() bool { return keepOpen().Shift != 0 })
 	for range 500 {
+		keepOpen()
 		line := alpha.Line(remotesigner.Offer{Domain: v.quill})
 		answer, err := line.Call(&shift.Call{Beat: new(shift.Beat)})
 		line.Close()
