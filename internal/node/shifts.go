@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
+	"harbor/internal/signer"
 	"harbor/internal/signer/shift"
 	"harbor/internal/sleep"
 	"harbor/internal/storage/disk"
@@ -88,19 +90,49 @@ func (n *Node) Succeed() (*Node, error) {
 		return nil, err
 	}
 	config.Retired, config.Blocked, config.OpenSigner, config.keys = n.retirement.Load(), *n.blocked.Load(), nil, nil
-	if answer.Shift != 0 {
-		config.OpenSigner = func(func() bool) (Signer, error) {
-			return shiftSigner{shift.Session{Line: config.Shared, Number: answer.Shift}}, nil
-		}
+	next := &Node{lineage: n.lineage, legacy: legacy}
+	switch session, err := beginShift(config.Shared, answer.Shift); {
+	case err == nil:
+		next.shift, config.OpenSigner = answer.Shift, func(func() bool) (Signer, error) { return session, nil }
 		config.Log.Info("this host now signs for the validator")
-	} else {
+	case errors.Is(err, shift.ErrOver):
 		config.Log.Warn("this host no longer signs for the validator", "cause", cmp.Or(answer.Trouble, "the signer has ended its shift"))
+	default:
+		return nil, err
 	}
-	return start(&Node{config: config, lineage: n.lineage, shift: answer.Shift, legacy: legacy})
+	next.config = config
+	return start(next)
 }
 
 // A shiftSigner leaves the line open for the next shift.
-type shiftSigner struct{ shift.Session }
+type shiftSigner struct {
+	shift.Session
+	recalled *signer.Reply
+}
+
+// beginShift asks for the record before the node starts. A shift can end at any moment, and a start that failed would
+// lose the state. The node learns of the end from its next beat or request instead.
+func beginShift(line shift.Line, number shift.Number) (s shiftSigner, err error) {
+	if number == 0 {
+		return s, shift.ErrOver
+	}
+	s.Session = shift.Session{Line: line, Number: number}
+	s.recalled, err = signer.Ask(s.Session, &signer.Request{Recall: &signer.Recall{}})
+	return s, err
+}
+
+// Do answers Recall itself, which a node asks only before it has had anything signed.
+func (s shiftSigner) Do(request *signer.Request) (*signer.Reply, error) {
+	if request.Recall != nil {
+		return s.recalled, nil
+	}
+	reply, err := s.Session.Do(request)
+	if request.Link != nil && errors.Is(err, shift.ErrOver) {
+		// Until the node ends, its peers take it for a follower.
+		return new(signer.Reply), nil
+	}
+	return reply, err
+}
 
 func (shiftSigner) Close() error { return nil }
 

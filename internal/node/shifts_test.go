@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,9 +60,7 @@ func TestANodeGoesOnAndOffShiftWithoutLoadingItsStateAgain(t *testing.T) {
 
 		line.pass <- struct{}{}
 		rival := desk.Join("b", true)
-		for answer := new(shift.Answer); answer.Shift == 0; {
-			answer, _ = rival.Call(&shift.Call{Beat: new(shift.Beat)})
-		}
+		takeShift(rival)
 		require.False(t, n.maySpeakTo([]chain.PublicKey{{1}}), "rule H3")
 		succeed()
 		require.Nil(t, n.signer)
@@ -71,4 +70,51 @@ func TestANodeGoesOnAndOffShiftWithoutLoadingItsStateAgain(t *testing.T) {
 	}
 	succeed()
 	makesBlocks()
+}
+
+// A fickleLine loses its shift to a rival just before one of its requests.
+type fickleLine struct {
+	quietLine
+	rival    *shift.Place
+	requests atomic.Int64
+	losesAt  int64
+}
+
+func (l *fickleLine) Call(call *shift.Call) (*shift.Answer, error) {
+	if call.Request != nil && l.requests.Add(1) == l.losesAt {
+		l.pass <- struct{}{}
+		takeShift(l.rival)
+		<-l.pass
+	}
+	return l.quietLine.Call(call)
+}
+
+func takeShift(rival *shift.Place) {
+	for answer := new(shift.Answer); answer.Shift == 0; {
+		answer, _ = rival.Call(&shift.Call{Beat: new(shift.Beat)})
+	}
+}
+
+func TestANodeOutlivesAShiftThatEndsAsItBegins(t *testing.T) {
+	for losesAt := int64(1); losesAt <= 4; losesAt++ {
+		config := aloneConfig(t)
+		opened, err := config.OpenSigner(nil)
+		require.NoError(t, err)
+		desk := &shift.Desk{Roster: shift.NewRoster(1), Signer: opened}
+		line := &fickleLine{quietLine: quietLine{desk.Join("a", false), make(chan struct{}, 1)}, rival: desk.Join("b", true), losesAt: losesAt}
+		config.OpenSigner, config.Shared = nil, line
+		n, err := Start(config)
+		require.NoError(t, err)
+		// The rival says no more, so the shift comes back.
+		for isLost := false; !isLost || n.shift == 0; {
+			<-n.Done()
+			require.ErrorIs(t, n.Err(), shift.ErrOver)
+			isLost = line.requests.Load() >= losesAt
+			n, err = n.Succeed()
+			require.NoError(t, err, "request %d", losesAt)
+		}
+		require.Eventually(t, func() bool { return n.newest.Load().Height > 3 }, patience, poll)
+		require.NoError(t, n.Close())
+		require.NoError(t, opened.Close())
+	}
 }
