@@ -175,7 +175,7 @@ type Situation struct {
 	// CanBuild is false when no new block could be valid, as on a halted ledger without a packet.
 	CanBuild bool
 	// OthersSkip means that some have sent skip for this round, and that they and those out of
-	// reach hold over a third of the power.
+	// reach hold at least a third of the power.
 	OthersSkip bool
 	// HalfSkips means that over half of the power has skipped the round.
 	HalfSkips bool

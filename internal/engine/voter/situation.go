@@ -33,12 +33,14 @@ func (v *Voter) awaitsRoll(h *height.Height) bool {
 
 // othersSkip counts the validators that are gone with those that skip, since no quorum can then form. A leader
 // cannot know whom carriers take its block to, so it gives up for want of links only if it has no more than a third.
+//
+// Exactly a third is enough, as it is to stop the ledger. Otherwise two of three would sit out each round that the other must skip (R3).
 func (v *Voter) othersSkip(h *height.Height, now time.Duration) bool {
 	power, away := h.Tally.Power(h.Skip()), v.Peers.Away()
 	switch {
-	case power == 0 || !h.Set.IsOverThird(power+away.Unlinked+away.Trailing):
+	case power == 0 || !consensus.MeetsEveryQuorum(h.Set, power+away.Unlinked+away.Trailing):
 		return false
-	case h.Set.IsOverThird(power) || h.Signed(chain.KindSkip):
+	case consensus.MeetsEveryQuorum(h.Set, power) || h.Signed(chain.KindSkip):
 		// Once this validator has skipped, the rules no longer ask.
 		return true
 	}
@@ -53,7 +55,7 @@ func (v *Voter) othersSkip(h *height.Height, now time.Duration) bool {
 	if h.Leads() && h.Set.IsOverThird(h.Set.Power()-unlinked) {
 		gone = 0
 	}
-	return h.Set.IsOverThird(power + gone)
+	return consensus.MeetsEveryQuorum(h.Set, power+gone)
 }
 
 // halfSkips reports whether over half of the power seems to have skipped. One that is not sent all skips goes by those of
