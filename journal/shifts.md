@@ -79,3 +79,8 @@ Twelve such cuts in namespaces now stop it for at most 2.9 s, and 240 simulated 
 | One message and one timer, the beat, between node and signer. Nothing between peers | 11 of the supervisor's 86 methods, into `signingkeys`, `inquiry`, `restartplan` and `diskwatch` |
 
 Replacing a key that is lost for good now always takes `rotate-key --force`, so the command no longer tells the harmless case from the fatal one. It [still stops a ledger that needs that key](bug-gap-lost-signing-key-stops-ledger.md).
+
+## Still slower than 5 s
+
+A primary that only follows was cut off from its peers. Six seconds later the signer took the shift from the healthy standby, since the primary still said that it was in touch. By reading,
+it counts links that are dead but have not timed out. A new holder is then spared for 10 s, so the ledger stalled for 11. Two takeovers in a row once took 12.4 s. Neither is mended.

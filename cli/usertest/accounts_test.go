@@ -46,6 +46,8 @@ func TestATreasuryOfTwoOfThreeOnTwoLedgers(t *testing.T) {
 	sh.run("account invite --to-ledger provider --from treasury" + quorum)
 	sh.refuse("could still open the account on provider", "account change --remove bob"+treasury+quorum)
 	sh.run("account change --add carol" + treasury + quorum)
+	sh.refuse("could still open the account on provider", "account change --remove bob"+treasury+quorum)
+	sh.refuse("could still open the account on provider", "account change --threshold 3"+treasury+quorum)
 	require.Contains(t, sh.run("account show treasury --ledger provider"), "EARLIER keys")
 	sh.run("account invite --to-ledger provider --from treasury" + quorum)
 	sh.run("account open treasury --ledger provider --from carol")
