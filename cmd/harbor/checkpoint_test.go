@@ -46,7 +46,7 @@ func TestACheckpointThatWasAlteredBeforeTheStartCanBePutRight(t *testing.T) {
 	s.run("harbor devnet down")
 	sound := readText(h.ProfilePath())
 	damage(t, h.ProfilePath(), addDigitToPower)
-	s.start("harbor devnet up")
+	s.runValidators()
 	eventually(t, "the node refuses", func() bool {
 		output, _ := s.try("harbor validator status v0")
 		return strings.Contains(output, "other validators than the profile's checkpoint")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"net"
 	"os"
@@ -31,6 +32,24 @@ func devnetShell(t *testing.T) *shell {
 	return s
 }
 
+// runValidators starts a stopped devnet's supervisors one by one. It is for a devnet with a fault, which
+// `devnet up` would give up on and stop in the middle of the test.
+func (s *shell) runValidators() {
+	plan, err := devnet.Load(s.home)
+	require.NoError(s.t, err)
+	for _, name := range plan.Names() {
+		log, err := os.OpenFile(devnet.LogPath(s.home, name), os.O_WRONLY|os.O_APPEND, 0)
+		require.NoError(s.t, err)
+		command := s.command(context.Background(), "harbor validator run "+name)
+		command.Stderr = log
+		s.watch(command)
+		require.NoError(s.t, log.Close())
+	}
+	for _, name := range plan.Names() {
+		eventually(s.t, name+" takes orders", func() bool { _, err := devnet.Control(s.home, name).Nodes(s.t.Context()); return err == nil })
+	}
+}
+
 func (s *shell) nodes() []supervisor.Node {
 	return ask[struct{ Nodes []supervisor.Node }](s, "harbor devnet nodes").Nodes
 }
@@ -47,7 +66,7 @@ func (s *shell) status(validator string) (status supervisor.Status) {
 	return status
 }
 
-// report waits for what one of a validator's nodes says of itself. A status lacks that whenever the node takes over a second.
+// report waits for what one of a validator's nodes says of itself. A status lacks that while the node starts.
 func (s *shell) report(validator string, node int) (report *supervisor.Report) {
 	eventually(s.t, "the node reports", func() bool { report = s.status(validator).Nodes[node].Report; return report != nil })
 	return report

@@ -56,7 +56,7 @@ func TestAKeyPreparedBesideAWrongOneIsWrittenBack(t *testing.T) {
 	right := readText(first)
 	s.run("harbor devnet down")
 	flipKey(t, first)
-	s.start("harbor devnet up")
+	s.runValidators()
 	awaitWrongKey := func() {
 		eventually(t, "the node reports a wrong key", func() bool {
 			output, _ := s.try("harbor validator status v1 --json")

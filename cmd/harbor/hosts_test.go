@@ -146,7 +146,7 @@ func TestStatusFailsWhenOnlyAConsumersNodeLacksTheKey(t *testing.T) {
 	path := devnet.ValidatorHome(s.home, "v1").Path("signing", "1.key")
 	key := readText(path)
 	flipKey(t, path)
-	s.start("harbor devnet up")
+	s.runValidators()
 	eventually(t, "both nodes lack the key", func() bool {
 		output, _ := s.try("harbor validator status v1")
 		return strings.Count(output, "WRONG SIGNING KEY") == 2

@@ -121,13 +121,44 @@ func TestALaunchWaitsUntilItsProgramIsInstalled(t *testing.T) {
 
 func TestARetiredLedgerStaysReadableAcrossARestart(t *testing.T) {
 	s := devnetShell(t)
-	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --set trust_period=3s --set maturity_period=1s --detach")
+	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --set trust_period=10s --set maturity_period=1s --detach")
 	s.run("harbor pay --ledger quill --from alice --to bob --amount 25")
 	s.run("harbor consumer retire quill --from v0")
 	eventually(t, "quill is retired", func() bool { return s.status("v0").Nodes[1].Retired })
+
+	// From here on, quill's node opens its port well after the provider's is at work.
+	late := filepath.Join(s.dir, "late")
+	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = version ] || sleep 2\nexec %q \"$@\"\n", filepath.Join(bin, "harbor"))
+	require.NoError(t, os.WriteFile(late, []byte(script), 0o700))
+	s.nameProgram(late)
+	for _, lines := range [][]string{
+		{"devnet down", "devnet up --detach"},
+		{"validator restart"},
+		{"validator restart --at now"},
+		{"validator hold --ledger quill", "validator release"},
+	} {
+		for _, line := range lines {
+			s.run("harbor " + line)
+		}
+		require.EqualValues(t, devnet.Balance+25, s.balance("bob"), lines)
+	}
 	s.run("harbor devnet down")
-	s.run("harbor devnet up --detach")
+	s.start("harbor validator run v0")
+	s.awaitWork("v0")
 	require.EqualValues(t, devnet.Balance+25, s.balance("bob"))
+}
+
+func TestADevnetStartsAgainWithALedgerThatOneHostLeavesOut(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --standby-hosts --set block_interval=200ms --detach")
+	s.run("harbor devnet down")
+	h := devnet.ValidatorHome(s.home, devnet.StandbyHost("v0"))
+	config, err := supervisor.LoadConfig(h)
+	require.NoError(t, err)
+	config.Except = []string{"quill"}
+	require.NoError(t, config.Save(h))
+	s.run("harbor devnet up --detach")
+	s.run("harbor pay --ledger quill --from alice --to bob --amount 1")
 }
 
 func TestAnOperatorKeepsItsKeyOffTheHost(t *testing.T) {
@@ -186,7 +217,7 @@ func TestAValidatorThatLostItsSigningKeyGetsAnother(t *testing.T) {
 	s.run("harbor devnet down")
 	// This is what restoring a backup from before the rotation leaves.
 	require.NoError(t, os.Remove(devnet.ValidatorHome(s.home, "v1").Path("signing", "2.key")))
-	s.start("harbor devnet up")
+	s.runValidators()
 	eventually(t, "the node says what it lacks", func() bool {
 		return strings.Contains(readText(devnet.LogPath(s.home, "v1")), "WRONG SIGNING KEY")
 	})

@@ -31,7 +31,7 @@ func TestAValidatorWithTheWrongSigningKeyIsToldEverywhere(t *testing.T) {
 	for _, name := range []string{"v1", "v4"} {
 		flipKey(t, devnet.ValidatorHome(s.home, name).Path("signing", "1.key"))
 	}
-	s.start("harbor devnet up")
+	s.runValidators()
 
 	for _, name := range []string{"v1", "v4"} {
 		eventually(t, "the log says so", func() bool { return strings.Contains(readText(devnet.LogPath(s.home, name)), "WRONG SIGNING KEY") })

@@ -120,7 +120,7 @@ func (s *startup) release(ctx context.Context, name string, w wave) (waitingFor 
 		}
 	}
 	if len(held) > 0 {
-		err = Control(s.home, name).Release(ctx, held...)
+		err = Control(s.home, name).Start(ctx, held...)
 	}
 	return "", err
 }
@@ -143,11 +143,15 @@ func (s *startup) check(ctx context.Context, name string, w wave) (waitingFor st
 	return waitingFor, nil
 }
 
-// isReady asks for a block made since the start, which an old disk cannot supply.
+// isReady asks for a block made since the start, which an old disk cannot supply. A ledger that makes no
+// more blocks need only be readable, and a retired one that cannot start keeps no other from running.
 func isReady(node supervisor.Node, started chain.Time) bool {
 	report := node.Report
-	if node.Retired || report != nil && report.Ended {
+	switch {
+	case node.Elsewhere, report != nil && report.Ended:
 		return true
+	case node.Retired:
+		return report != nil || node.Crashes >= hopelessCrashes
 	}
 	return report.Working() && !report.Halted && report.Height > 0 && report.Time >= started
 }

@@ -106,6 +106,7 @@ type Status struct {
 	// Unread is why the supervisor has long been unable to read the provider, whose node is at work.
 	Unread string `json:"unread,omitempty"`
 	// Ready means that there is a node for every live ledger on the provider, and that each is at work.
+	// A retired ledger's node answers, unless it has crashed.
 	Ready bool `json:"ready"`
 }
 
@@ -129,6 +130,7 @@ type controlRequest struct {
 	Ledgers  []string          `json:"ledgers,omitempty"`
 	Keys     []chain.PublicKey `json:"keys,omitempty"`
 	Rotating bool              `json:"rotating,omitempty"`
+	Await    bool              `json:"await,omitempty"`
 	At       time.Time         `json:"at,omitzero"`
 	Need     Need              `json:"need,omitzero"`
 	Question *question         `json:"question,omitempty"`
@@ -152,7 +154,7 @@ func (c Control) Nodes(ctx context.Context) ([]Node, error) {
 	return status.Nodes, nil
 }
 
-// Status also asks each node for its report, and waits up to a second for one that is paused.
+// Status also asks each node for its report, and waits some seconds for one that is late or paused.
 func (c Control) Status(ctx context.Context) (*Status, error) {
 	return c.call(ctx, "status", controlRequest{})
 }
@@ -162,8 +164,14 @@ func (c Control) Hold(ctx context.Context, ledgers ...string) error {
 	return c.order(ctx, "hold", controlRequest{Ledgers: ledgers})
 }
 
-// Release starts nodes that are down, and leaves running ones alone.
+// Release starts nodes that are down, and leaves running ones alone. It returns once each that it has
+// started answers, or has crashed.
 func (c Control) Release(ctx context.Context, ledgers ...string) error {
+	return c.order(ctx, "release", controlRequest{Ledgers: ledgers, Await: true})
+}
+
+// Start is Release without the wait.
+func (c Control) Start(ctx context.Context, ledgers ...string) error {
 	return c.order(ctx, "release", controlRequest{Ledgers: ledgers})
 }
 

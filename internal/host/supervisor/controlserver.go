@@ -128,7 +128,7 @@ func (s *supervisor) obey(ctx context.Context, verb string, request controlReque
 	case "hold":
 		return each(chosen, func(_ int, l *ledger) error { l.hold(); return nil })
 	case "release":
-		return s.release(chosen)
+		return s.release(ctx, chosen, request.Await)
 	case "roll":
 		return s.roll(ctx, chosen, request.Rotating)
 	case "restart-at":

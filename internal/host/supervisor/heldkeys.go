@@ -35,14 +35,14 @@ func (l *ledger) keyUse(ctx context.Context) (use signingkeys.Use) {
 	return use
 }
 
-// published is self, if the provider's node answers at once.
+// published is self, unless the provider's node is down or paused.
 func (s *supervisor) published(ctx context.Context) (provider.Validator, error) {
 	c, err := s.connect()
 	if err != nil {
 		return provider.Validator{}, err
 	}
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(ctx, 2*askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, pausedAfter)
 	defer cancel()
 	self, err := s.self(ctx, c)
 	return self.Validator, err

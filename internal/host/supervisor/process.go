@@ -81,6 +81,8 @@ type process struct {
 	unsent sleep.Bell
 	// used holds the bits of the node's newest Uses.
 	used atomic.Uint64
+	// silentSince is when the node was first asked in vain for a report, or nil if it has given one since.
+	silentSince atomic.Pointer[time.Time]
 
 	mu    sync.Mutex
 	want  order

@@ -14,10 +14,16 @@ import (
 	"harbor/chain"
 	"harbor/internal/host/remotesigner"
 	"harbor/internal/node"
+	"harbor/internal/sleep"
 )
 
-// askTimeout is how long a node has to report before it counts as paused or still starting.
-const askTimeout = time.Second
+const (
+	// pausedAfter is how long a node must be silent to count as paused. A restart passes over its checks of such a
+	// node, so one that is merely late on a busy host must not be taken for it.
+	pausedAfter = 6 * time.Second
+	// askTimeout is how long a node that counts as paused has to report.
+	askTimeout = time.Second
+)
 
 // A Report is what a node says of itself.
 type Report struct {
@@ -133,9 +139,7 @@ func (p *process) ask(ctx context.Context) *Report {
 	if p == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	status, err := p.api.GetStatus(ctx, &harborv1.GetStatusRequest{})
+	status, err := p.askStatus(ctx)
 	if err != nil || status.Network != p.domain.Network.String() || chain.LedgerID(status.LedgerId) != p.domain.Ledger {
 		return nil
 	}
@@ -149,6 +153,33 @@ func (p *process) ask(ctx context.Context) *Report {
 		NetworkHeight: node.GetNetworkHeight(), Rules: status.Rules, Version: status.GetTerms().GetVersion(), OtherHost: p.otherHost(),
 	}
 }
+
+// askStatus waits out one silence only once, so a node that stays paused does not slow every later question.
+func (p *process) askStatus(ctx context.Context) (*harborv1.GetStatusResponse, error) {
+	since := cmp.Or(p.silentSince.Load(), new(time.Now()))
+	ctx, cancel := context.WithTimeout(ctx, max(askTimeout, pausedAfter-time.Since(*since)))
+	defer cancel()
+	status, err := p.api.GetStatus(ctx, &harborv1.GetStatusRequest{})
+	if err == nil {
+		p.silentSince.Store(nil)
+	} else if ctx.Err() != nil {
+		p.silentSince.CompareAndSwap(nil, since)
+	}
+	return status, err
+}
+
+// awaitAnswer returns once a process that has just started serves its API, or has ended. One that takes
+// longer than rollTimeout is left for the status to show.
+func (p *process) awaitAnswer(ctx context.Context) {
+	for p != nil && !p.ended() && time.Since(p.started) < rollTimeout && p.ask(ctx) == nil {
+		if !sleep.For(ctx, rollPoll) {
+			return
+		}
+	}
+}
+
+// isStarting reports whether a node from Status has yet to answer, and has not failed.
+func isStarting(n Node) bool { return n.Report == nil && n.PID != 0 && n.Crashes == 0 }
 
 const recordInDoubt = "; its record of what it has signed is lost or a copy, so it needs answers from the other validators"
 

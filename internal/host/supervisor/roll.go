@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"harbor/chain"
@@ -169,7 +170,7 @@ func (c Control) AwaitCaughtUp(ctx context.Context) error {
 	return c.order(ctx, "settle", controlRequest{})
 }
 
-// settleAll is settle for every live ledger, which only the provider can name.
+// settleAll is settle for every node, and for every live ledger, which only the provider can name.
 func (s *supervisor) settleAll(ctx context.Context) error {
 	var live []chain.LedgerID
 	err := s.await(ctx, chain.ProviderID, func(report *Report) (bool, error) {
@@ -181,7 +182,13 @@ func (s *supervisor) settleAll(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf(restartedBut, err)
 	}
-	return s.settle(ctx, live...)
+	ids := slices.Clone(live)
+	for _, l := range s.all() {
+		if l.retired.Load() != nil {
+			ids = append(ids, l.genesis.Ledger)
+		}
+	}
+	return s.settle(ctx, ids...)
 }
 
 const restartedBut = "the restart is done, but %w"
@@ -196,15 +203,16 @@ func (s *supervisor) settle(ctx context.Context, ids ...chain.LedgerID) error {
 	return nil
 }
 
-// await asks a node for its report until that will do, unless the node is held, elsewhere or retired. A node that is
-// catching up gets all the time that it needs, and one that knows what is wrong with it only enough for that to pass.
+// await asks a node for its report until that will do, unless the node is held or elsewhere. A retired ledger's need only answer.
+// A node that is catching up gets all the time that it needs, and one that knows what is wrong with it only enough for that to pass.
 func (s *supervisor) await(ctx context.Context, id chain.LedgerID, judge func(*Report) (done bool, _ error)) error {
 	var height uint64
 	for progressed := time.Now(); sleep.For(ctx, rollPoll); {
 		name, state := fmt.Sprint("ledger ", id), runnerState{lastCrash: "it has not been started"}
 		if l := s.ledger(id); l != nil {
 			if name, state = l.genesis.Name, l.state(); state.held || l.isElsewhere() || l.retired.Load() != nil {
-				return nil
+				state.process.awaitAnswer(ctx)
+				return ctx.Err()
 			}
 		}
 		node := Node{Report: state.process.ask(ctx)}

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"reflect"
 	"slices"
@@ -38,7 +39,7 @@ func (s *supervisor) stopSparing(l *ledger) {
 
 // release starts nodes that were held. If all were, the data folder may have been moved meanwhile, and the old path would
 // look like a lost disk. All else stays as it was for a node that is spared.
-func (s *supervisor) release(chosen []*ledger) error {
+func (s *supervisor) release(ctx context.Context, chosen []*ledger, await bool) error {
 	written, err := LoadConfig(s.Home)
 	if err != nil {
 		return err
@@ -59,7 +60,14 @@ func (s *supervisor) release(chosen []*ledger) error {
 	case differs(s.config.Load()) && slices.ContainsFunc(chosen, func(l *ledger) bool { return differs(s.setupOf(l).config) }):
 		return errors.New("the data folder has changed for all nodes; hold them all before you move it, or set it back")
 	}
-	return each(chosen, func(_ int, l *ledger) error { return l.release() })
+	return each(chosen, func(_ int, l *ledger) error {
+		before := l.state().process
+		err := l.release()
+		if started := l.state().process; await && started != before {
+			started.awaitAnswer(ctx)
+		}
+		return err
+	})
 }
 
 // inOrderOfFreePorts keeps the order of a restart, except that a node waits for any whose port it is to take.

@@ -88,7 +88,7 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 		status.Nodes[i] = node
 		return nil
 	})
-	status.Ready = live != nil && status.Unread == ""
+	status.Ready = live != nil && status.Unread == "" && !slices.ContainsFunc(status.Nodes, isStarting)
 	for _, id := range live {
 		status.Ready = status.Ready && slices.ContainsFunc(status.Nodes, func(node Node) bool {
 			return node.LedgerID == id && (node.Report.Working() || node.Report != nil && node.Report.Ended || node.Elsewhere && node.isCovered())

@@ -20,7 +20,7 @@ const notifyVariable = "NOTIFY_SOCKET"
 func (s *supervisor) reportReady(ctx context.Context) {
 	for os.Getenv(notifyVariable) != "" && sleep.For(ctx, rollPoll) {
 		status := s.status(ctx, true)
-		if !slices.ContainsFunc(status.Nodes, func(n Node) bool { return n.Report == nil && n.PID != 0 && n.Crashes == 0 }) {
+		if !slices.ContainsFunc(status.Nodes, isStarting) {
 			s.notify(daemon.SdNotifyReady + "\n" + statusLine(status))
 			return
 		}

@@ -126,7 +126,7 @@ func (d *Devnet) Restart(ctx context.Context, s Selection) ([]supervisor.Node, e
 
 // Revive starts the nodes that are down, and leaves the others alone.
 func (d *Devnet) Revive(ctx context.Context, s Selection) ([]supervisor.Node, error) {
-	return d.order(ctx, s, func(c supervisor.Control, _ string) error { return c.Release(ctx, s.Ledgers...) })
+	return d.order(ctx, s, func(c supervisor.Control, _ string) error { return c.Start(ctx, s.Ledgers...) })
 }
 
 // Pause freezes nodes with SIGSTOP. Their connections stay open.
