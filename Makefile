@@ -11,6 +11,9 @@ VERSION   := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' cli/version.go)
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 SHA256    := $(if $(shell command -v sha256sum),sha256sum,shasum -a 256)
 
+# Property tests draw the same cases in every run, so that a result belongs to its commit. 0 draws fresh ones.
+export RAPID_SEED ?= 1
+
 .PHONY: build demo test race vector modules planted witness model lint generate web web-check web-test dist clean
 
 # bin/harbor and bin/harbor-lab.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -64,9 +63,7 @@ its holdings of other currencies and its transfers in flight. One node with the 
 			return errNotConsumer
 		}
 		// The state comes from the consumer alone, which may outlive the provider's nodes.
-		brief, cancel := context.WithTimeout(ctx, statusWithin)
-		defer cancel()
-		record, _ := p.ledgerRecord(brief, byID(ledger.Domain().Ledger))
+		record, _ := p.ledgerRecord(ctx, byID(ledger.Domain().Ledger))
 		retired := record.State == provider.StateRetired
 		var own *supervisor.LastState
 		config, err := supervisor.LoadConfig(p.Home)

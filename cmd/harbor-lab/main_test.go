@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"flag"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -140,8 +141,13 @@ func TestLoadFaultsAndAuditOnADevnet(t *testing.T) {
 	require.EqualValues(t, 1, checked.Checked(audit.Innocence))
 }
 
+var scenarioSeed = flag.String("scenario-seed", "7", "the seed of the scenarios' faults, or nothing for a fresh one")
+
 func play(t *testing.T, name string, arguments ...string) scenario.Result {
 	small := []string{"scenario", name, "--program", buildHarbor(t), "--ignore-pace", "--validators", "4", "--consumers", "1", "--rate", "40"}
+	if *scenarioSeed != "" {
+		small = append(small, "--seed", *scenarioSeed)
+	}
 	result := must[scenario.Result](t, home.Home(t.TempDir()), append(small, arguments...)...)
 	require.NotZero(t, result.Audit.Checked(audit.ReceiptsKept))
 	require.FileExists(t, result.History)
