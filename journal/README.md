@@ -206,6 +206,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [independent-check](independent-check.md) | The witness was written from the manual, as a check on the audit and the client |
 | [wide-exam](wide-exam.md) | One host starts all the others on one schedule |
 | [changed-tests](changed-tests.md) | Whether the tests that release 0.2.0 changed are still as strict |
+| [tests-under-delay](tests-under-delay.md) | Tests that fail by chance, and commands that said "ready" too soon |
 | [review](review.md) | A reading of the code, and of what it assumes of its libraries |
 | [engine-review](engine-review.md) | A reading of the pipelined engine against the rules of consensus |
 | [second-reading](second-reading.md) | A reading of the fixes for liability, penalties and outages |
