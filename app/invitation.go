@@ -2,62 +2,71 @@ package app
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"strings"
 
 	"harbor/chain"
 )
 
 // A shared account has no keys on another ledger until its home invites it there. An invitation is a transfer from the account to
-// itself, whose memo has the fingerprint of its keychain. Anybody can then open it there, by showing that keychain.
+// itself, whose memo has the fingerprint of its keychain and a deadline. Until then anybody can open it there, by showing that keychain.
+// This file has the memo and the destination's side. The home's side is in inviting.go.
+
+const invitationPrefix = "keys:"
+
+var inMemo = base64.RawURLEncoding
+
+// Invitation returns the memo that invites an account with this keychain to a transfer's destination. The home adds the deadline.
+func (k Keychain) Invitation() string {
+	fingerprint := k.Fingerprint()
+	return invitationPrefix + inMemo.EncodeToString(fingerprint[:])
+}
+
+func withDeadline(memo string, until chain.Time) string {
+	return memo + ":" + inMemo.EncodeToString(binary.BigEndian.AppendUint64(nil, uint64(until)))
+}
+
+func isInvitation(t *chain.Transfer) bool {
+	home, isShared := t.From.Home()
+	return isShared && home == t.Origin && t.From == t.To && strings.HasPrefix(t.Memo, invitationPrefix)
+}
 
 type invitation struct {
 	Fingerprint chain.Hash
 	Until       chain.Time
+	// Asset is that which came with it.
+	Asset chain.Asset
+}
+
+func invitationIn(t *chain.Transfer) (_ invitation, isWhole bool) {
+	keys, deadline, _ := strings.Cut(t.Memo[len(invitationPrefix):], ":")
+	fingerprint, _ := inMemo.DecodeString(keys)
+	until, _ := inMemo.DecodeString(deadline)
+	if len(fingerprint) != len(chain.Hash{}) || len(until) != 8 {
+		return invitation{}, false
+	}
+	return invitation{chain.Hash(fingerprint), chain.Time(binary.BigEndian.Uint64(until)), t.Asset}, true
 }
 
 // invitations holds the newest of each account that has yet to be opened here.
 var invitations = NewMap[chain.Address, invitation]("keys-invited")
 
-// invitedWith returns the fingerprint of the keychain with which an account may be opened, or zero.
-func invitedWith(bank *View, account chain.Address) (fingerprint chain.Hash) {
+// liveInvitation returns zero if an account may not be opened now.
+func liveInvitation(bank *View, account chain.Address) invitation {
 	if invited, _ := invitations.Get(bank, account); invited.Until >= bank.Time {
-		fingerprint = invited.Fingerprint
+		return invited
 	}
-	return fingerprint
-}
-
-// InvitationLifetime is how long after its arrival an invitation can be used. The keys that it names may be replaced meanwhile.
-const InvitationLifetime = 24 * 60 * chain.Minute
-
-const invitationPrefix = "keys:"
-
-// Invitation returns the memo that invites an account with this keychain to a transfer's destination.
-func (k Keychain) Invitation() string {
-	fingerprint := k.Fingerprint()
-	return invitationPrefix + base64.RawURLEncoding.EncodeToString(fingerprint[:])
-}
-
-func isInvitation(origin chain.Asset, from, to chain.Address, memo string) bool {
-	home, isShared := from.Home()
-	return isShared && home == origin && from == to && strings.HasPrefix(memo, invitationPrefix)
-}
-
-// checkInvitation lets no other keys be named than the account's own. So a session key that may send funds cannot name itself.
-func (c *Context) checkInvitation(origin chain.Asset, from chain.Address, r *Remittance) error {
-	if c.Rules >= chain.ProvenRules && isInvitation(origin, from, r.To, r.Memo) && r.Memo != keychainOf(c.bank(), from).Invitation() {
-		return ErrNotAllowed.Because("the invitation names other keys than those of %v", from)
-	}
-	return nil
+	return invitation{}
 }
 
 // takeInvitation leaves an account that is open as it is, so that a fault of its home cannot reach what it holds here.
 func (c *Context) takeInvitation(t *chain.Transfer) (isTaken bool) {
-	if !isInvitation(t.Origin, t.From, t.To, t.Memo) || !IsUnopened(&c.View, t.To) {
+	if !isInvitation(t) || !IsUnopened(&c.View, t.To) {
 		return false
 	}
-	fingerprint, _ := base64.RawURLEncoding.DecodeString(t.Memo[len(invitationPrefix):])
-	if isTaken = len(fingerprint) == len(chain.Hash{}); isTaken {
-		invitations.Set(c.bank(), t.To, invitation{chain.Hash(fingerprint), c.Time.Add(InvitationLifetime)})
+	invited, isWhole := invitationIn(t)
+	if isTaken = isWhole && invited.Until >= c.Time; isTaken {
+		invitations.Set(c.bank(), t.To, invited)
 	}
 	return isTaken
 }
@@ -81,14 +90,22 @@ func (o Opening) Check() error { return o.Keychain.Check() }
 var ErrNotInvited = NewFailure("account_not_invited")
 
 // OpenInvited gives an invited account its keys on this ledger. Any sender may do that.
+// One unit of the invitation then goes back to the account at home, which so learns that it has been used.
 var OpenInvited = NewOperation("harbor-open", func(c *Context, o Opening) error {
+	invited := liveInvitation(c.View.bank(), o.Account)
 	switch {
 	case keychains.Has(c.bank(), o.Account):
 		return ErrAccountExists.Because("%v is open on this ledger already", o.Account)
-	case invitedWith(c.View.bank(), o.Account) != o.Keychain.Fingerprint():
-		return ErrNotInvited.Because("no invitation of %v with those keys has reached this ledger in the last day", o.Account)
+	case invited.Fingerprint != o.Keychain.Fingerprint():
+		return ErrNotInvited.Because("this ledger has no invitation of %v with those keys, or it has lapsed", o.Account)
 	}
 	invitations.Delete(c.bank(), o.Account)
 	install(c, o.Account, o.Keychain)
+	home, _ := o.Account.Home()
+	// If the unit cannot leave, as in a freeze, the home waits for the deadline instead.
+	_, _ = c.run.Try(c.meter.left, func() error {
+		_, err := c.Send(o.Account, Remittance{Ledger: home, To: o.Account, Asset: invited.Asset, Amount: 1, Memo: "opened"})
+		return err
+	})
 	return nil
 }).SinceRules(chain.ProvenRules)

@@ -115,6 +115,9 @@ var CreateAccount = NewOperation("harbor-create", func(c *Context, n NewAccount)
 
 // SetKeys replaces the sender's keychain on this ledger. A full state does not stop one key from replacing another.
 var SetKeys = NewOperation("harbor-keys", func(c *Context, keychain Keychain) error {
+	if err := c.checkNoInvitationOut(c.Sender); err != nil {
+		return err
+	}
 	if old, _ := keychains.Get(c.bank(), c.Sender); len(keychain.Keys) > len(old.Keys) {
 		c.WaiveVital()
 	}
@@ -139,7 +142,7 @@ var AccountKeys = NewQuery("harbor-account", func(v *View, r BalanceRequest) (Ke
 	}
 	bank := v.bank()
 	report := KeysReport{Keychain: keychainOf(bank, r.Account), Sessions: liveSessions(bank, r.Account), Proposals: liveProposals(bank, r.Account)}
-	report.Invited = invitedWith(bank, r.Account)
+	report.Invited = liveInvitation(bank, r.Account).Fingerprint
 	return report, nil
 })
 
@@ -159,6 +162,8 @@ func CheckEntryOfKeys(key, value []byte) (err error) {
 		_, err = codec.Decode[bool](value)
 	case invitations.holds(key, address):
 		_, err = codec.Decode[invitation](value)
+	case invitationsOut.holds(key, address):
+		_, err = codec.Decode[invitationList](value)
 	case sessions.holds(key, address):
 		_, err = codec.Decode[sessionList](value)
 	case agendas.holds(key, address):

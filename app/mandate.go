@@ -147,6 +147,11 @@ func (m *Mandate) Cover(c *Context, events []chain.Event) error {
 	for _, event := range events {
 		switch {
 		case event.From != m.account:
+		case event.Kind == chain.EventSent:
+			// Each invitation holds up a change of keys, so a stolen session key could put one off.
+			if t, _ := chain.TransferOf(event); isInvitation(&t) {
+				return ErrNotAllowed.Because("a session key cannot invite its account to another ledger")
+			}
 		case event.Kind == chain.EventAssetMoved:
 			asset, _ := strconv.ParseUint(event.Subject, 10, 32) // Only the bank emits this kind.
 			spent = append(spent, Budget{chain.Asset(asset), event.Amount})

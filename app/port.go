@@ -101,6 +101,7 @@ const ArrivalWork = 1_000
 // One that has come back stays all the same.
 func (r *Run) Receive(c *Context, t chain.Transfer, react func(growth int64) error) (sentBack bool) {
 	c.changePort(func(_ *Context, port *Port) { port.Received++ })
+	c.settleInvitations(&t)
 	if t.Refusal != "" && t.IsDecree(c.Rules) {
 		c.takeBack(&t)
 		return false

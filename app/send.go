@@ -61,7 +61,11 @@ func (c *Context) Send(from chain.Address, r Remittance) (number uint64, _ error
 		}
 		r.Asset = port.Currency
 	}
-	if err := c.checkInvitation(port.Currency, from, &r); err != nil {
+	t := chain.Transfer{
+		Origin: port.Currency, Number: port.Sent + 1, Destination: r.Ledger,
+		Asset: r.Asset, From: from, To: r.To, Amount: r.Amount, Memo: r.Memo,
+	}
+	if err := c.checkInvitation(&t); err != nil {
 		return 0, err
 	}
 	if err := c.permit(MoveDeparture, r.Asset, from, r.To, r.Amount, r.Ledger); err != nil {
@@ -70,10 +74,7 @@ func (c *Context) Send(from chain.Address, r Remittance) (number uint64, _ error
 	if err := c.moveAsset(from, abroad, r.Asset, r.Amount); err != nil {
 		return 0, err
 	}
-	t := chain.Transfer{
-		Origin: port.Currency, Number: port.Sent + 1, Destination: r.Ledger,
-		Asset: r.Asset, From: from, To: r.To, Amount: r.Amount, Memo: r.Memo,
-	}
+	c.noteInvitation(&t)
 	c.post(&t)
 	noteWaiting(c.bank(), &t)
 	c.emit(t.Event(chain.EventSent))

@@ -143,12 +143,7 @@ This ends its sessions and its open proposals there. On other ledgers its keys s
 		}
 		keychain := now.Value.Keychain
 		if keychain.Threshold == 0 {
-			return fmt.Errorf("%s has not been opened on %s; to change the keys of an invitation, change them at home and run `harbor account invite` again", s.from, now.Ledger)
-		}
-		if len(*removed) > 0 || *threshold > keychain.Threshold {
-			if err := p.checkNoneInvited(ctx, sender.account); err != nil {
-				return err
-			}
+			return fmt.Errorf("%s has not been opened on %s, so it has no keys there; see `harbor account invite`", s.from, now.Ledger)
 		}
 		if command.Flags().Changed("threshold") {
 			keychain.Threshold = *threshold

@@ -1,16 +1,14 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"sync"
 
 	"github.com/spf13/cobra"
 
 	"harbor/app"
 	"harbor/chain"
-	"harbor/internal/crosschain/provider"
+	"harbor/client/transfers"
 	"harbor/internal/host/console"
 )
 
@@ -30,36 +28,13 @@ func (p *program) keysAtHome(ctx context.Context, name string) (account chain.Ad
 	return account, keys, err
 }
 
-// checkNoneInvited fails if a shared account's present or earlier keys could still open it on another ledger. A ledger that is
-// silent is passed over, since replacing a stolen key cannot wait for it.
-func (p *program) checkNoneInvited(ctx context.Context, account chain.Address) error {
-	if _, isShared := account.Home(); !isShared {
-		return nil
-	}
-	records, _ := p.ledgerRecords(ctx)
-	invited := make([]error, len(records))
-	var asking sync.WaitGroup
-	for i, record := range records {
-		asking.Go(func() {
-			if record.State != provider.StateRunning {
-				return
-			}
-			if there, _ := p.keysOn(ctx, byID(record.ID), account); there.Value.Invited != (chain.Hash{}) {
-				invited[i] = fmt.Errorf("its old keys could still open the account on %s, to which it is invited; "+
-					"run `harbor account open` there first, and then change the keys on both ledgers", record.Name)
-			}
-		})
-	}
-	asking.Wait()
-	return cmp.Or(invited...)
-}
-
 func (p *program) accountInviteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "invite",
 		Short: "Take the shared --from account to another ledger",
 		Long: `Take a shared account to another ledger. The account sends itself a transfer from the ledger where it was
-created, which names its keys. Within a day, run "harbor account open". Until then nobody else can pay it there.`,
+created, which names its keys. Within ten minutes, run "harbor account open". Until then nobody else can pay it there,
+and its keys cannot be changed.`,
 		Example: "  harbor account invite --to-ledger provider --from treasury --sign-with alice --sign-with bob",
 	}
 	s, asset, remittance := p.sending(command), assetFlag(command), app.Remittance{Amount: 1}
@@ -101,7 +76,7 @@ func (p *program) accountOpenCommand() *cobra.Command {
 		Use:   "open ACCOUNT",
 		Short: "Give a shared account its keys on a ledger to which it was invited",
 		Long: `Give a shared account its keys on a ledger to which it was invited. Any account may send this, since the
-invitation has fixed the keys. If they have changed since then, invite the account again first.`,
+invitation has fixed the keys. One unit of the invitation goes back to the account at home.`,
 		Example: "  harbor account open treasury --ledger provider --from alice",
 		Args:    console.Arguments("ACCOUNT"),
 	}
@@ -112,7 +87,15 @@ invitation has fixed the keys. If they have changed since then, invite the accou
 			return err
 		}
 		opening := app.Opening{Account: account, Keychain: keys.Value.Keychain}
-		return s.send(command.Context(), *ledger, fmt.Sprintf("Opened %s on %s", args[0], *ledger), app.OpenInvited.With(opening))
+		receipt, err := s.submit(command.Context(), *ledger, app.OpenInvited.With(opening))
+		if receipt == nil || err != nil {
+			return err
+		}
+		summary := fmt.Sprintf("Opened %s on %s", args[0], *ledger)
+		if len(transfers.SentBy(receipt)) == 0 || p.awaitDelivery(command.Context(), receipt) != nil {
+			summary += fmt.Sprintf(". %s has not heard of it, so the keys there may not change until the invitation has lapsed", keys.Ledger)
+		}
+		return p.printReceipt(receipt, summary)
 	}
 	return command
 }

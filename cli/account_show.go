@@ -23,8 +23,6 @@ type keysReport struct {
 	Account chain.Address `json:"account"`
 	app.KeysReport
 	Proposals []shownProposal `json:"proposals"`
-	// IsStale means that the invitation names other keys than the account has at home.
-	IsStale bool `json:"invited_with_earlier_keys,omitempty"`
 	reading
 }
 
@@ -87,14 +85,7 @@ func (p *program) keysReport(ctx context.Context, name string, account chain.Add
 	if err != nil {
 		return nil, err
 	}
-	report := &keysReport{account, keys.Value, []shownProposal{}, false, readingOf(ledger, keys)}
-	if report.Invited != (chain.Hash{}) {
-		_, home, err := p.keysAtHome(ctx, account.String())
-		if err != nil {
-			return nil, err
-		}
-		report.IsStale = report.Invited != home.Value.Fingerprint()
-	}
+	report := &keysReport{account, keys.Value, []shownProposal{}, readingOf(ledger, keys)}
 	for _, proposal := range keys.Value.Proposals {
 		intent, err := client.Query(ctx, ledger, app.ProposedIntent, app.ProposalID{Account: account, Number: proposal.Number})
 		if errors.Is(err, app.ErrNoProposal) {
@@ -112,8 +103,6 @@ func (b addressBook) describeKeys(w io.Writer, account chain.Address, reports ..
 	for _, r := range reports {
 		keys := fmt.Sprintf("%d of %s", r.Threshold, joinNames(r.Keys, b.name))
 		switch {
-		case r.IsStale:
-			keys = "invited with EARLIER keys, which can still open it; run `harbor account invite` again"
 		case r.Invited != chain.Hash{}:
 			keys = "invited, and awaits `harbor account open`"
 		case r.Threshold == 0:

@@ -37,7 +37,8 @@ var failureAdvice = map[*app.Failure]string{
 	app.ErrNoProposal:       "that proposal has been carried out, withdrawn or outlived; see `harbor account show`",
 	app.ErrTooManyProposals: "that key has as many open proposals as it may; end one with `harbor account approve --withdraw`",
 	app.ErrAccountExists:    "the account is open on this ledger already; see `harbor account show`",
-	app.ErrNotInvited:       "no invitation with the account's present keys has reached this ledger in the last day; run `harbor account invite`",
+	app.ErrNotInvited:       "no invitation with the account's present keys has reached this ledger, or its ten minutes have passed; run `harbor account invite`",
+	app.ErrInvitationOut:    "the account has an invitation to another ledger that may still be used; run `harbor account open` there and try again in a few seconds, or wait 11 minutes for it to lapse",
 
 	items.ErrTaken:        "an item with that id has been minted before; choose another id",
 	items.ErrNoItem:       "that item was never minted, or was burned; check the id",

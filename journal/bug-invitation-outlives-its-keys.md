@@ -1,15 +1,31 @@
 # An invitation outlives its keys
 
-**Open.** A shared account is invited to another ledger, and its keys are then replaced at home. For a day, a quorum of the old keys can still open the account on that ledger. They then control
-whatever it holds or is paid there. In a trial, one removed key of a 1-of-2 account took a launch's 9,000 units, minted more as the issuer, and removed the other key.
+**Fixed.** A shared account was invited to another ledger, and its keys were then replaced at home. For a day, a quorum of the old keys could still open the account on that ledger. They then controlled
+whatever it held or was paid there. In a trial, one removed key of a 1-of-2 account took a launch's 9,000 units, minted more as the issuer, and removed the other key.
 
-## What was tried
+## The cause
 
-- An invitation now lapses after a day, and nobody can pay an account that is not open. That closed the first case that was found, but not this one.
-- `harbor account change` refuses to remove a key while it sees a pending invitation. It cannot see one on a ledger that is silent, and a program that calls `SetKeys` skips the check.
+The home forgot an invitation once it was sent, and the destination alone decided how long it lasted. Neither could order it against a change of keys.
 
-## What is left to try
+## Options
 
-The home could note when the account last sent an invitation, and refuse to remove a key until that one has been used or has lapsed. That delays the removal of a stolen key by up to a day.
-Or a change of keys could send a cancellation through the transfer queues, as [an issuer's decrees](issued-currencies.md#freezes-on-other-ledgers) go. The old keys could still open the account before it arrived.
-Neither helps once the account is open, since [each ledger keeps its own keys](accounts-with-several-keys.md).
+| Option | Verdict |
+| --- | --- |
+| The invitation lapses a day after it arrives, and an unopened account cannot be paid | Built first. It closed the first case that was found, and I wrongly took that for all |
+| `account change` looks for a pending invitation on each ledger | Built second (`ead040b2`), and removed. It missed one in flight, programs skipped it, and one on a halted ledger blocked the change for as long as the halt |
+| A change of keys sends a cancellation after it | Not built. The old keys could open the account between the two arrivals, and a late relay makes that gap as long as it likes |
+| The invitation carries the whole keychain, and opens the account as it arrives | Not built. It has the same race while it is in flight |
+| The home refuses a change for the invitation's day | Safe only if the day is counted from the sending. And a stolen key would stay for a day |
+| **The home sets the deadline, ten minutes ahead, and refuses a change until then or until it hears the outcome** | Chosen |
+
+The deadline travels in the memo, so no halt or late relay can extend it. The home waits one minute more, since two ledgers' blocks need not have the same time.
+It hears the outcome in two ways: the invitation comes back, or the opening sends one unit of it home. Any transfer from the account on that ledger proves that it is open there, so no new message was needed.
+In the usual case the keys are held for a few seconds.
+
+Only a quorum of the keys may invite. Otherwise a stolen session key could put off a change of keys. Every change is refused, even one that only adds a key: that deleted the state "invited with earlier keys", and the code that showed it.
+
+Two durations replace one. `TestKeysThatWereReplacedAtHomeOpenNoAccountElsewhere` was the expected failure, and now makes the change at seven moments of the invitation's life.
+
+## What stays
+
+Once the account is open on a ledger, [that ledger keeps its own keys](accounts-with-several-keys.md), and the owner replaces them there too.

@@ -44,12 +44,7 @@ func TestATreasuryOfTwoOfThreeOnTwoLedgers(t *testing.T) {
 
 	sh.refuse("account_has_no_key", "transfer send --ledger quill --to-ledger provider --from alice --to treasury --amount 1 --wait")
 	sh.run("account invite --to-ledger provider --from treasury" + quorum)
-	sh.refuse("could still open the account on provider", "account change --remove bob"+treasury+quorum)
-	sh.run("account change --add carol" + treasury + quorum)
-	sh.refuse("could still open the account on provider", "account change --remove bob"+treasury+quorum)
-	sh.refuse("could still open the account on provider", "account change --threshold 3"+treasury+quorum)
-	require.Contains(t, sh.run("account show treasury --ledger provider"), "EARLIER keys")
-	sh.run("account invite --to-ledger provider --from treasury" + quorum)
+	sh.refuse("invitation_not_used_yet", "account change --remove bob"+treasury+quorum)
 	sh.run("account open treasury --ledger provider --from carol")
 	sh.refuse("open on provider already", "account invite --to-ledger provider --from treasury"+quorum)
 	sh.run("pay --ledger provider --from alice --to treasury --amount 50")

@@ -8,7 +8,6 @@ import (
 	"harbor/app"
 	"harbor/apps/payments"
 	"harbor/chain"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -92,10 +91,46 @@ func TestAnInvitationLapsesAndLetsNobodyElsePayTheAccount(t *testing.T) {
 	require.Zero(t, ledgertest.Ask(w.Provider, app.AccountKeys, app.BalanceRequest{Account: treasury}).Invited)
 }
 
+// The change of keys comes at each moment of the invitation's way, and at each side of its deadline.
 func TestKeysThatWereReplacedAtHomeOpenNoAccountElsewhere(t *testing.T) {
+	changes := 0
+	for _, wait := range []chain.Duration{0, chain.Second, 2 * chain.Second, 5 * chain.Second, 9 * chain.Minute, 10 * chain.Minute, 12 * chain.Minute} {
+		w, treasury := newTreasury(t)
+		w.quill.SendAs(treasury, sendTo(w.tessel, treasury, 9, officers.Invitation()), "alice", "bob")
+		w.Step()
+		w.Run(wait)
+		failure := w.tryAs(w.quill, treasury, app.SetKeys.With(ledgertest.Keychain(1, "alice")), "alice", "bob")
+		if failure != "" {
+			require.Equal(t, "invitation_not_used_yet", failure)
+			continue
+		}
+		changes++
+		require.Equal(t, "account_not_invited", w.try(w.tessel, "carol", app.OpenInvited.With(app.Opening{Account: treasury, Keychain: officers})), wait)
+	}
+	require.Equal(t, 1, changes)
+}
+
+func TestKeysCanChangeOnceEachInvitationIsUsedOrBack(t *testing.T) {
 	w, treasury := newTreasury(t)
-	require.Empty(t, w.tryAs(w.quill, treasury, sendTo(w.tessel, treasury, 9, officers.Invitation()), "alice", "bob"))
-	require.Empty(t, w.tryAs(w.quill, treasury, app.SetKeys.With(ledgertest.Keychain(1, "alice")), "alice", "bob"))
-	failure := w.try(w.tessel, "carol", app.OpenInvited.With(app.Opening{Account: treasury, Keychain: officers}))
-	knownbug.Expect(t, "invitation-outlives-its-keys", func(t require.TestingT) { require.NotEmpty(t, failure) })
+	change := func() string { return w.tryAs(w.quill, treasury, app.SetKeys.With(thieves), "alice", "bob") }
+	nowhere := app.Remittance{Ledger: 9, To: treasury, Asset: 1, Amount: 1, Memo: officers.Invitation()}
+	require.Empty(t, w.tryAs(w.quill, treasury, app.SendTransfer.With(nowhere), "alice", "bob"))
+	ledgers := []*ledgertest.Ledger{w.tessel, w.Provider}
+	for _, l := range append(ledgers, w.tessel) {
+		require.Empty(t, w.tryAs(w.quill, treasury, sendTo(l, treasury, 1, officers.Invitation()), "alice", "bob"))
+	}
+	for _, l := range ledgers {
+		require.Equal(t, "invitation_not_used_yet", change())
+		w.must(l, "carol", app.OpenInvited.With(app.Opening{Account: treasury, Keychain: officers}))
+		w.Run(10 * chain.Second)
+	}
+	require.Empty(t, change())
+}
+
+func TestASessionCannotHoldUpAChangeOfKeys(t *testing.T) {
+	w, treasury := newTreasury(t)
+	session := app.Session{Key: ledgertest.Address("phone"), Until: w.Now.Add(60 * chain.Minute), Operations: []string{"harbor-send"}, Budgets: []app.Budget{{Asset: 1, Amount: 9}}}
+	require.Empty(t, w.tryAs(w.quill, treasury, app.Grant.With(session), "alice", "bob"))
+	require.Equal(t, "not_allowed", w.tryAs(w.quill, treasury, sendTo(w.tessel, treasury, 1, officers.Invitation()), "phone"))
+	require.Empty(t, w.tryAs(w.quill, treasury, app.SetKeys.With(thieves), "alice", "bob"))
 }

@@ -89,14 +89,11 @@ test("two of three keys pay, together or by a proposal, and take the account to 
   await send(carol, { ...rent, proposal: 1 });
   assert.equal(await balance(dave.address), 10);
 
-  const invitation = assets.send({ ledger: 0, to: account, asset: 1, amount: 1, memo: accounts.invitation(keychain) });
-  await send(alice, {
-    account,
-    cosigners: [bob],
-    operations: [invitation, accounts.setKeys({ threshold: 1, keys: [dave.address] })],
-  });
+  const next = { threshold: 1, keys: [dave.address] };
+  const invitation = assets.send({ ledger: 0, to: account, asset: 1, amount: 1, memo: accounts.invitation(next) });
+  await send(alice, { account, cosigners: [bob], operations: [accounts.setKeys(next), invitation] });
   assert.equal((await send(dave, rent)).status, "succeeded");
-  const [provider, opening] = [await client.ledger(0), { operations: [accounts.open(account, keychain)] }];
+  const [provider, opening] = [await client.ledger(0), { operations: [accounts.open(account, next)] }];
   await eventually(
     "the invitation arrives",
     async () => (await provider.simulate(alice, opening)).status === "would_succeed",
