@@ -60,7 +60,7 @@ func (e *Engine) Status() Status {
 	if status.Problem == "" && status.Stalled && len(status.Absent) == 0 {
 		status.Problem = e.recovery.LostBlockProblem(h)
 	}
-	if status.Problem == "" && status.Stalled && e.proposer.IsInTheFuture(head) {
+	if status.Problem == "" && status.Stalled && e.waitsForClocks() {
 		status.Problem = "the newest block is stamped " + head.Time.String() + ", ahead of most validators' clocks, and the ledger waits until they reach that; " +
 			"if they have been set back by mistake, set them right"
 	}
@@ -68,4 +68,15 @@ func (e *Engine) Status() Status {
 		status.Problem = e.err.Error()
 	}
 	return status
+}
+
+// waitsForClocks goes by the clocks that the node has read. One that hears few validators may have the only slow clock.
+func (e *Engine) waitsForClocks() bool {
+	h := e.height
+	var own uint64
+	if h.Self >= 0 {
+		own = h.Member(h.Self).Power
+	}
+	excess := h.Parent.Time.Since(e.env.Now()) - h.Parent.Settings.ClockAllowance
+	return h.Parent.Height == e.head.Height && excess >= 0 && e.env.Clocks().MostAreWithin(excess.Std(), own)
 }

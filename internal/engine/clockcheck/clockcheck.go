@@ -30,6 +30,17 @@ type Survey struct {
 // any that is unheard, count as agreeing with it.
 func (s Survey) Offset() time.Duration { return s.agreed(s.Power/2, Witness.likelyGap) }
 
+// MostAreWithin reports whether clocks with half of the power are known to be no more than a span ahead of this one.
+// That counts this node's own power, and no validator that is unheard.
+func (s Survey) MostAreWithin(span time.Duration, own uint64) bool {
+	for _, w := range s.Witnesses {
+		if w.Ahead <= span {
+			own += w.Power
+		}
+	}
+	return 2*own >= s.Power
+}
+
 // Judge finds the clock off by as much as over a third of the power is sure of, if that outweighs the
 // other witnesses. So a minority cannot hide a wrong clock either, once honest peers with a third are heard.
 func (s Survey) Judge(allowance time.Duration) Verdict {

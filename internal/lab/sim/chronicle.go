@@ -114,9 +114,8 @@ func (p *process) onFinal(final engine.Final) {
 	w, c, head := p.world, p.ledger, final.Head
 	p.saved = max(p.saved, head.Height)
 	problem := p.engine.Status().Problem
-	// A node is right to say so if a fault has set its clock back, or had set others forward as far as the stamp.
-	isOfFault := p.step < 0 || head.Time <= w.latestStepped
-	isTrue := strings.Contains(problem, "ahead of most validators' clocks") && isOfFault && head.Time.Since(p.Now()) >= head.Settings.ClockAllowance
+	// A node whose clock a fault has set back is right to say so.
+	isTrue := strings.Contains(problem, "ahead of most validators' clocks") && p.step < 0 && head.Time.Since(p.Now()) >= head.Settings.ClockAllowance
 	if problem != "" && !isTrue && p.isHonest() && !p.mayStop {
 		w.violate(promiseNoStop, "%v says: %s", p, problem)
 	}

@@ -306,9 +306,6 @@ func (p *process) Now() chain.Time {
 	if p.isHonest() {
 		p.world.latestClock = max(p.world.latestClock, now)
 	}
-	if p.step > 0 {
-		p.world.latestStepped = max(p.world.latestStepped, now)
-	}
 	return now
 }
 

@@ -38,8 +38,8 @@ type world struct {
 	traffic traffic
 	// calmAt is when the storm ends, and every fault with it.
 	calmAt time.Duration
-	// latestClock is the furthest that an honest node's clock has ever read, and latestStepped one that a fault had set forward.
-	latestClock, latestStepped chain.Time
+	// latestClock is the furthest that an honest node's clock has ever read.
+	latestClock chain.Time
 	stake                      *stakemodel.Model
 	checkers                   []checker
 	// onShown, if set, is told when a node shows a block to its clients.
