@@ -77,7 +77,7 @@ func (e *Engine) assemble() {
 		Disk: c.Disk, Blocks: e.blocks, Snapshots: e.snapshots, Network: c.Network, Out: env.Out, Log: c.Log,
 	})
 
-	e.seat = &seat.Seat{Env: env, Pen: e.pen, Keys: e.pen.Keys(), Blocks: e.blocks, Retired: c.Retired}
+	e.seat = &seat.Seat{Env: env, Pen: e.pen, Keys: e.pen.Keys(), Blocks: e.blocks, TakesShifts: c.TakesShifts, Retired: c.Retired}
 	if e.seat.Restart = consensus.NewRecovery(e.seat.Keys, e.seat.OnDisk()); e.pen.Memory().Lost {
 		e.seat.Restart.LoseData()
 	}

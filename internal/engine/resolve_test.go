@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,4 +64,23 @@ func TestEverySignerIsAskedForABlockBeforeAnyIsAskedTwice(t *testing.T) {
 	c.until(func() bool { return len(asked) == 6 })
 	require.ElementsMatch(t, c.allBut(m), asked)
 	c.until(func() bool { return len(asked) == 14 })
+}
+
+// The block's voters may all have been replaced by their standbys, and now only follow.
+func TestAStalledLedgerAsksEveryFollowerForABlockThatNoValidatorSupplies(t *testing.T) {
+	c, m := newClusterWithALostBlock(t)
+	unasked := map[int]bool{}
+	c.loses = func(l letter, message *wire.Message) bool {
+		if message.WantCandidate != nil {
+			delete(unasked, l.to)
+		}
+		return true
+	}
+	for range 7 {
+		follower := c.start()
+		unasked[follower.index] = true
+		c.link(m, follower)
+	}
+	c.pass(15 * time.Second)
+	require.Empty(t, unasked)
 }

@@ -2,11 +2,8 @@ package engine
 
 import (
 	"errors"
-	"slices"
-	"time"
 
 	"harbor/chain"
-	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/upkeep"
 	"harbor/internal/engine/verify"
 	"harbor/internal/ledger"
@@ -26,30 +23,11 @@ type Legacy struct {
 
 // Beat returns the node's sign of life for a shared signer, which holds some keys.
 func (e *Engine) Beat(own []chain.PublicKey) shift.Beat {
+	isLonely := e.stopped() || e.standing.SeekCompany(e.height, own)
 	return shift.Beat{
-		Height: e.head.Height, ProviderHeight: e.head.NextProviderHeight, Lonely: e.isLonely(),
-		InTouch: !e.stopped() && e.standing.InTouch() && e.reachesBeyond(own), Signing: !e.stopped() && e.seat.IsSigning(e.height),
+		Height: e.head.Height, ProviderHeight: e.head.NextProviderHeight, Lonely: isLonely, AtWork: !e.seat.IsFollower(),
+		InTouch: e.standing.InTouch() && !isLonely, Signing: !e.stopped() && e.seat.IsSigning(e.height),
 	}
-}
-
-// reachesBeyond is false for a follower whose only validator is its own, unless that one needs no other.
-func (e *Engine) reachesBeyond(own []chain.PublicKey) bool {
-	h := e.height
-	return h.Self >= 0 || slices.ContainsFunc(e.env.Peers.All(), func(p *peerset.Peer) bool {
-		if p.Seat < 0 {
-			return false
-		}
-		set := e.env.Peers.Members()
-		member := set.Members()[p.Seat]
-		return !slices.Contains(own, member.Key) || set.IsQuorum(member.Power)
-	})
-}
-
-// isLonely is false for a validator that needs no other.
-func (e *Engine) isLonely() bool {
-	h, since := e.height, e.env.Uptime()-time.Second
-	hasSpoken := func(p *peerset.Peer) bool { return p.Seat >= 0 && p.HeardAt > since }
-	return h.Self >= 0 && !h.Set.IsQuorum(h.Member(h.Self).Power) && !slices.ContainsFunc(e.env.Peers.All(), hasSpoken)
 }
 
 // EndShift stops the engine with shift.ErrOver. Its jobs still end in good order, so that the state stays whole.

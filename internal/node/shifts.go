@@ -49,7 +49,7 @@ func (l *lineage) stop(err error) { l.newest.Load().stop(err) }
 // beat goes on between two nodes too, or the signer would take the host for dead.
 func (l *lineage) beat(ctx context.Context, signer SharedSigner) {
 	for alive := true; alive; alive = sleep.For(ctx, shift.BeatEvery) {
-		n, beat := l.newest.Load(), new(shift.Beat)
+		n, beat := l.newest.Load(), &shift.Beat{Lonely: true}
 		if n.isStarted.Load() {
 			// An engine that hangs holds the beat up, as it should.
 			n.with(func(e *engine.Engine) { *beat = e.Beat(l.answer.Load().Keys) })

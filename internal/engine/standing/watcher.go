@@ -24,6 +24,8 @@ type Watcher struct {
 	claims Claims
 	touch  Touch
 	proof  Proof
+	// company is kept only by a host that takes shifts.
+	company company
 
 	startHeight uint64
 	// caughtUp is what OnCaughtUp was last called for.
@@ -58,7 +60,8 @@ func NewWatcher(config Config) *Watcher {
 	w.claims = Claims{Peers: w.Peers}
 	w.touch = Touch{Peers: w.Peers, Pace: w.Pace, WholeSet: wholeSet}
 	w.proof = Proof{Peers: w.Peers, Touch: &w.touch, Recovery: w.Seat.Restart, WholeSet: wholeSet}
-	if wholeSet {
+	// A host that stands by answers under its validator's name, and so catches up by a validator's rule.
+	if wholeSet || w.Seat.TakesShifts {
 		w.claims.Recovery = w.Seat.Restart
 	}
 	return w
@@ -219,7 +222,8 @@ func (w *Watcher) Poll(h *height.Height, alarm *pace.Alarm) (ask peerset.Audienc
 	if stalled {
 		ask = append(ask, peerset.To(w.touch.Unheard(h.Due, alarm.Now)...)...)
 	}
-	if stalled && w.Seat.IsFollower() && len(w.Peers.All()) < peerset.FollowerLinks/2 {
+	lacksQuorum := w.Seat.TakesShifts && !w.claims.joined && !h.Behind
+	if stalled && w.Seat.IsFollower() && (len(w.Peers.All()) < peerset.FollowerLinks/2 || lacksQuorum) {
 		w.Dialer.Dial()
 	}
 	return ask

@@ -157,7 +157,7 @@ func (p *process) useRemoteSigner(config *engine.Config) {
 		p.world.after(0, p.line.beat)
 	}
 	config.Legacy, p.shift, p.heir = p.line.legacy, p.line.next, nil
-	if p.shift != 0 {
+	if config.TakesShifts = true; p.shift != 0 {
 		config.Signer = shift.Session{Line: p.line, Number: p.shift}
 	}
 	config.Background, config.Chore = p.counting(config.Background), p.counting(config.Chore)

@@ -88,7 +88,7 @@ func TestAStandbyVotesWithinFiveSecondsAndThePrimaryGetsItsShiftBack(t *testing.
 	}
 }
 
-func TestALedgerThatNeedsEveryVotePausesForNoMoreThanTwoTakeoversInARow(t *testing.T) {
+func TestALedgerThatNeedsEveryVoteGoesOnWithinFiveSecondsOfASecondFailure(t *testing.T) {
 	for name, strike := range hostFailures {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -103,11 +103,7 @@ func TestALedgerThatNeedsEveryVotePausesForNoMoreThanTwoTakeoversInARow(t *testi
 				s.await("the first standby is on shift", func() bool { return !host(1).standby.process.standsBy() })
 				s.pass(time.Duration(i) * 500 * time.Millisecond)
 				strike(s, host(2).primary)
-				for range 6 {
-					began := s.now
-					s.grow(c, 1)
-					require.Less(t, s.now-began, 2*takeoverWithin)
-				}
+				require.Less(t, s.longestPause(c, 6), takeoverWithin)
 			}
 		})
 	}
@@ -124,6 +120,60 @@ func TestAStandbyKeepsItsShiftWhileThePrimaryReachesNobodyElse(t *testing.T) {
 	require.InDelta(t, s.provider().height(), r.primary.saved, 1, "the primary follows through its standby")
 	mend()
 	s.awaitPrimaries()
+}
+
+// longestPause lets a ledger grow, and returns the longest wait for one of those blocks.
+func (s script) longestPause(c *chronicle, blocks int) (longest time.Duration) {
+	for range blocks {
+		began := s.now
+		s.grow(c, 1)
+		longest = max(longest, s.now-began)
+	}
+	return longest
+}
+
+// The cut comes at each moment of the primary's wait for its shift, and just after it.
+func TestAStandbyCoversForAPrimaryThatIsCutOffAsItReturns(t *testing.T) {
+	for i := range 12 {
+		s := newStandbyScript(t, uint64(i))
+		r, down := s.validators[0].nodes[0].remote, s.validators[1].nodes[0].remote
+		down.primary.kill()
+		down.standby.kill()
+		r.primary.kill()
+		s.grow(s.provider(), 3)
+		r.primary.start()
+		s.pass(6*time.Second + time.Duration(i)*450*time.Millisecond)
+		s.leaveWithStandby(r.primary)
+		require.Less(t, s.longestPause(s.provider(), 15), takeoverWithin, i)
+	}
+}
+
+func TestAStandbyAnswersFromNoOldBlockOnTheWordOfOneWhoLags(t *testing.T) {
+	s := newStandbyScript(t, 7)
+	standby, laggard := s.validators[0].nodes[0].remote.standby, s.validators[1].nodes[0].remote
+	standby.kill()
+	laggard.standby.kill()
+	s.grow(s.provider(), 1)
+	mend := s.isolate(standby, laggard.primary)
+	s.grow(s.provider(), 2)
+	standby.start()
+	s.pass(2 * time.Second)
+	require.False(t, standby.process.answers)
+	mend()
+	s.awaitLevel(standby)
+}
+
+func TestAStandbyThatStartsInAHaltFindsAQuorumAmongMoreValidatorsThanAFollowerDials(t *testing.T) {
+	p := calmPlan(28, 1)
+	p.standbys = true
+	s := newScript(t, p)
+	c, standby := s.ledgers[1], s.validators[0].nodes[1].remote.standby
+	s.grow(c, 2)
+	c.relayCuts++
+	s.await("it halts", func() bool { return standby.process.engine.Status().Halted })
+	standby.kill()
+	standby.start()
+	s.await("it answers", func() bool { return standby.process.answers })
 }
 
 func TestAStandbySignsTheBlockThatEndsAHalt(t *testing.T) {
@@ -248,8 +298,9 @@ func TestPlantedBadShiftsAreCaught(t *testing.T) {
 	bugs := []bug{
 		{"a replaced host is still served", "internal/signer/shift/roster.go", "\t\tr.holder.Shift = 0\n", ""},
 		{"no H3", "internal/signer/shift/shift.go", "_, err := s.Do(nil)", "var err error"},
-		{"blocks from the standby count as health", "internal/engine/shift.go", "Lonely: e.isLonely()", "Lonely: false"},
-		{"a link to its standby puts a primary in touch", "internal/engine/shift.go", " && e.reachesBeyond(own)", ""},
+		{"blocks from the standby count as health", "internal/engine/shift.go", "e.standing.SeekCompany(e.height, own)", "false"},
+		{"a link to its standby puts a primary in touch", "internal/engine/shift.go", "SeekCompany(e.height, own)", "SeekCompany(e.height, nil)"},
+		{"an open link counts as company", "internal/engine/standing/company.go", "last.HeardAt > c.heardAt", "true"},
 		{"transactions end with a shift", "internal/engine/intake/legacy.go", "len(waiting) == 0", "true"},
 	}
 	for _, b := range bugs {

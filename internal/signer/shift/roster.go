@@ -7,7 +7,9 @@ import "slices"
 const (
 	// patience is a second.
 	patience = 5
-	// settling is ten seconds. A new shift has that long to link to its peers, and a primary must have kept up for that
+	// linking is the least that a new holder has, in beats of its own, to reach another validator and draw level.
+	linking = 7
+	// settling is ten seconds. A new shift has that long to get in touch, and a primary must have kept up for that
 	// long to get its shift back.
 	settling = 50
 	// mostDoublings bounds how much longer a primary waits for each shift that it has lost.
@@ -23,9 +25,7 @@ type Host struct {
 	Beat  Beat   `json:"beat"`
 	Shift Number `json:"shift,string"`
 
-	// heardOf is the height of its newest beat that was not lonely.
-	heardOf uint64
-	wait    wait
+	wait wait
 	// replaced counts the shifts that it has lost by its own fault.
 	replaced int
 }
@@ -33,9 +33,9 @@ type Host struct {
 // A wait counts a host's beats since the last change of shift.
 type wait struct {
 	all int
-	// These count only the latest beats in a row: at which the holder had said nothing new, was out of touch while this
-	// host was not, lacked the block at mark, and was at most a beat and a block ahead of this host.
-	unheard, inTouchAlone, ahead, level int
+	// These count only the latest beats in a row: at which the holder had said nothing new, was lonely or out of touch
+	// while this host was not, lacked the block at mark, and was at most a beat and a block ahead of this host.
+	unheard, hearsAlone, inTouchAlone, ahead, level int
 	// heldBefore is the holder's height at this host's last beat.
 	mark, heldBefore uint64
 }
@@ -46,6 +46,9 @@ type Roster struct {
 	holder *Host
 	// isSettled means that the holder has been in touch during its shift.
 	isSettled bool
+	// worked counts the holder's beats at work until then, and took those of the holder before. A new
+	// one gets twice that, so that two slow hosts do not replace each other for ever.
+	worked, took int
 	// The shifts so far have had the numbers after base, up to last.
 	base, last Number
 }
@@ -79,11 +82,10 @@ func (r *Roster) Hosts() (hosts []Host) {
 
 // Beat takes a host's beat. If that begins its shift, it says why.
 func (r *Roster) Beat(h *Host, beat Beat) (reason string) {
-	if !beat.Lonely {
-		h.heardOf = beat.Height
-	}
 	if h.Beat = beat; h == r.holder {
-		r.isSettled = r.isSettled || beat.InTouch
+		if beat.AtWork && !r.isSettled {
+			r.worked, r.isSettled = r.worked+1, beat.InTouch
+		}
 		for _, other := range r.hosts {
 			other.wait.unheard = 0
 		}
@@ -117,23 +119,27 @@ func (r *Roster) judgeVacancy(h *Host) (reason string) {
 
 func (r *Roster) judgeHolder(rival *Host) (reason string) {
 	w, own, held := &rival.wait, rival.Beat, r.holder.Beat
-	if r.holder.heardOf >= w.mark {
+	if held.Height >= w.mark {
 		w.mark, w.ahead = own.Height, 0
 	}
 	w.unheard++
-	countIf(&w.ahead, r.holder.heardOf < w.mark)
+	countIf(&w.ahead, held.Height < w.mark && !held.Lonely)
+	countIf(&w.hearsAlone, held.Lonely && !own.Lonely)
 	countIf(&w.inTouchAlone, own.InTouch && !held.InTouch && own.Height >= held.Height)
 	countIf(&w.level, own.InTouch && own.Height+1 >= w.heldBefore)
 	w.heldBefore = held.Height
 
-	switch isJudged := r.isSettled || w.all > settling; {
+	mustBeInTouch := r.isSettled || w.all > settling
+	mustBeLinked := mustBeInTouch || r.worked >= max(linking, 2*r.took)
+	switch {
 	case w.unheard > patience:
 		reason = " has gone silent"
-	case isJudged && w.ahead > patience:
-		reason = " has fallen behind"
-	// A lonely holder has had its second already. It need only say so once more, after the rival has got a block.
-	case isJudged && (w.inTouchAlone > patience || held.Lonely && w.ahead > 1 && w.unheard == 1):
+	case own.Lonely:
+		return ""
+	case mustBeLinked && w.hearsAlone > 1, mustBeInTouch && w.inTouchAlone > patience && w.ahead <= patience:
 		reason = " is cut off from the other validators"
+	case mustBeLinked && w.ahead > patience:
+		reason = " has fallen behind"
 	case r.holder.Standby && !rival.Standby && w.level > settling<<min(max(rival.replaced-1, 0), mostDoublings):
 		return "the primary is back"
 	default:
@@ -153,7 +159,7 @@ func (r *Roster) hand(to *Host) {
 	if r.holder != nil {
 		r.holder.Shift = 0
 	}
-	if r.holder, r.isSettled = to, false; to != nil {
+	if r.holder, r.isSettled, r.worked, r.took = to, false, 0, r.worked; to != nil {
 		r.last++
 		to.Shift = r.last
 	}

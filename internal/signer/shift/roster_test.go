@@ -40,7 +40,9 @@ func (p *pair) run(beats int, primary, standby conduct) (reasons []string) {
 			if beat == nil {
 				continue
 			}
-			if reason := p.Beat([]*Host{p.standby, p.primary}[i], *beat); reason != "" {
+			host := []*Host{p.standby, p.primary}[i]
+			beat.AtWork = host.Shift != 0
+			if reason := p.Beat(host, *beat); reason != "" {
 				reasons = append(reasons, reason)
 			}
 		}
@@ -77,12 +79,14 @@ func TestAStandbyTakesOverAtItsNextBeatFromAPrimaryThatHasHungUp(t *testing.T) {
 	require.Len(t, p.Hosts(), 1)
 }
 
+func (p *pair) lonely() *Beat { return &Beat{Height: p.level().Height, Lonely: true} }
+
 func TestAPrimaryThatGetsItsBlocksOnlyFromItsStandbyIsReplaced(t *testing.T) {
 	p := newPair(t)
-	lonely := func() *Beat { return &Beat{Height: p.level().Height, InTouch: true, Lonely: true} }
-	require.Empty(t, p.run(1000, steady(*lonely()), steady(*p.level())), "on a ledger that makes no block, nobody need speak")
-	require.Empty(t, p.run(100, p.level, p.level), "the standby may be the first to tell of the next block")
-	require.Equal(t, []string{"a is cut off from the other validators"}, p.run(beatsPerBlock+2, lonely, p.level))
+	require.Empty(t, p.run(1000, p.lonely, p.lonely), "the others may all be down")
+	require.Empty(t, p.run(100, p.level, p.level), "the standby may be the first to hear them again")
+	require.Equal(t, []string{"a is cut off from the other validators"}, p.run(3, p.lonely, p.level))
+	require.Empty(t, p.run(1000, p.lonely, p.level))
 }
 
 func TestAHostThatIsAlwaysALittleLateKeepsItsShift(t *testing.T) {
@@ -91,12 +95,42 @@ func TestAHostThatIsAlwaysALittleLateKeepsItsShift(t *testing.T) {
 	require.Empty(t, p.run(1000, late, p.level))
 }
 
-func TestANewShiftHasTimeToFindItsPeers(t *testing.T) {
+func TestANewShiftHasTimeToGetInTouchOnlyWhileItHearsOthersAndKeepsUp(t *testing.T) {
+	const cutOff, behind = "b is cut off from the other validators", "b has fallen behind"
+	for _, each := range []struct {
+		standby func(*pair) conduct
+		spared  int
+		reason  string
+	}{
+		{func(p *pair) conduct { return p.lonely }, linking, cutOff},
+		{func(*pair) conduct { return steady(Beat{}) }, linking, behind},
+		{func(p *pair) conduct { return func() *Beat { return &Beat{Height: p.level().Height} } }, settling, cutOff},
+	} {
+		p := newPair(t)
+		require.Len(t, p.run(patience+1, silent, p.level), 1)
+		require.Empty(t, p.run(each.spared-1, p.level, each.standby(p)))
+		require.Equal(t, []string{each.reason}, p.run(2, p.level, each.standby(p)))
+	}
+}
+
+func TestHostsThatAreSlowToLinkDoNotReplaceEachOtherForEver(t *testing.T) {
 	p := newPair(t)
-	require.Len(t, p.run(patience+1, silent, p.level), 1)
-	linking := steady(Beat{Height: p.level().Height})
-	require.Empty(t, p.run(settling, p.level, linking))
-	require.Equal(t, []string{"b has fallen behind"}, p.run(1, p.level, linking))
+	slow := func(h *Host) conduct {
+		shift, since := h.Shift, 0
+		return func() *Beat {
+			if shift != h.Shift {
+				shift, since = h.Shift, p.beats
+			}
+			if shift != 0 && p.beats < since+3*linking {
+				return p.lonely()
+			}
+			return p.level()
+		}
+	}
+	primary, standby := slow(p.primary), slow(p.standby)
+	require.Len(t, p.run(patience+1, silent, standby), 1)
+	require.Len(t, p.run(5000, primary, standby), 3, "two false starts, and the primary's return")
+	require.NotZero(t, p.primary.Shift)
 }
 
 func TestAPrimaryThatKeepsFailingOnShiftIsTriedEverMoreSeldom(t *testing.T) {

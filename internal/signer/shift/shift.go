@@ -33,9 +33,11 @@ type Beat struct {
 	// InTouch means that the node has caught up, and hears enough validators to know it.
 	InTouch bool `json:"in_touch"`
 	Signing bool `json:"signing"`
-	// Lonely means that no other validator has spoken to it for a second. Any new block has then come from a follower,
-	// such as its own standby, and does not show that its votes get out.
+	// Lonely means that no other validator has spoken to it for a second, though it has asked. Any new block has then
+	// come from another of the validator's hosts, and does not show that its votes would get out.
 	Lonely bool `json:"-"`
+	// AtWork means that the node has taken up a shift.
+	AtWork bool `json:"-"`
 }
 
 // A Call goes from a node to a shared signer. One with neither a Beat nor a Request only asks for Answer.Shift.
