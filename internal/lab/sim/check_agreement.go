@@ -178,7 +178,7 @@ func (p *process) checkSaved() {
 // hears no quorum.
 func (p *process) checkCaughtUp() {
 	c, next := p.ledger, p.engine.Head().Height+1
-	if p.validator != nil && !p.standsBy() && next < p.finalAtStart && c.signersOf(next).Hash() == c.signersOf(next+1).Hash() {
+	if p.validator != nil && next < p.finalAtStart && c.signersOf(next).Hash() == c.signersOf(next+1).Hash() {
 		p.world.violate(promiseFresh, "%v answers from block %d, though block %d was final before it started", p, next-1, p.finalAtStart)
 	}
 }
