@@ -40,8 +40,8 @@ type world struct {
 	calmAt time.Duration
 	// latestClock is the furthest that an honest node's clock has ever read.
 	latestClock chain.Time
-	stake                      *stakemodel.Model
-	checkers                   []checker
+	stake       *stakemodel.Model
+	checkers    []checker
 	// onShown, if set, is told when a node shows a block to its clients.
 	onShown func(p *process, height uint64)
 
