@@ -77,6 +77,6 @@ func (e *Engine) waitsForClocks() bool {
 	if h.Self >= 0 {
 		own = h.Member(h.Self).Power
 	}
-	excess := h.Parent.Time.Since(e.env.Now()) - h.Parent.Settings.ClockAllowance
-	return h.Parent.Height == e.head.Height && excess >= 0 && e.env.Clocks().MostAreWithin(excess.Std(), own)
+	excess := h.Parent.Time.Since(e.env.Now()).Std() - h.Parent.Settings.ClockAllowance.Std()
+	return h.Parent.Height == e.head.Height && excess >= 0 && e.env.Clocks().MostAreWithin(excess, own)
 }
