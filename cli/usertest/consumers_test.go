@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/host/devnet"
 	"harbor/internal/host/supervisor"
 )
 
@@ -176,13 +175,10 @@ func TestALedgerThatWasRetiredWhileHaltedIsNamedAsTheCause(t *testing.T) {
 	sh := startDevnet(t, "--consumers 1 --set trust_period=10s --set maturity_period=2s")
 	const pay = "pay --ledger quill --from alice --to bob --amount 1"
 	saved := sh.json(pay)
-	sh.control(supervisor.Control.PauseRelay, "quill")
+	// Half of them cannot prove that no block follows. The others must go first, or they would leave their closings.
+	sh.haltBetweenBlocks()
 	sh.await("it halts", func() bool { return sh.status("quill")["state"] == "halted" })
 	lost := sh.run(pay + " --sign-only --expires-in 1s")
-	// Half of them cannot prove that no block follows. The others must go first, or they would leave their closings.
-	for _, validator := range []string{"v0", "v1"} {
-		require.NoError(t, devnet.Control(sh.home, validator).Hold(t.Context(), "quill"))
-	}
 	sh.retire("quill")
 
 	const show = "tx show --ledger quill --wait 30s"

@@ -7,12 +7,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/devnet/devnettest"
 	"harbor/internal/host/home"
@@ -152,6 +154,18 @@ func (sh shell) vote(line string) {
 // control gives the same order to each of four validators.
 func (sh shell) control(order func(supervisor.Control, context.Context, ...string) error, ledgers ...string) {
 	for i := range 4 {
+		for _, ledger := range ledgers {
+			sh.awaitNode(devnet.Name(i), ledger)
+		}
 		require.NoError(sh, order(devnet.Control(sh.home, devnet.Name(i)), sh.Context(), ledgers...))
 	}
+}
+
+// awaitNode waits until a validator has taken up a ledger of some name or id. A launch waits only for a quorum.
+func (sh shell) awaitNode(validator, ledger string) {
+	sh.await(validator+" has a node of "+ledger, func() bool {
+		nodes, err := devnet.Control(sh.home, validator).Nodes(sh.Context())
+		require.NoError(sh, err)
+		return slices.ContainsFunc(nodes, func(n supervisor.Node) bool { return provider.IsChosen([]string{ledger}, n.Ledger, n.LedgerID) })
+	})
 }

@@ -40,10 +40,19 @@ func (sh shell) payPastV3() float64 {
 	stop := sh.relayOnlyToQuill()
 	defer stop()
 	sh.run("pay --ledger quill --from alice --to bob --amount 1")
-	sh.run("pay --ledger quill --from alice --to bob --amount 1")
+	sh.awaitBlockOf(sh.json("pay --ledger quill --from alice --to bob --amount 1"), "v3")
 	require.NoError(sh, devnet.Control(sh.home, "v3").Hold(sh.Context(), "quill"))
 	sh.run("pay --ledger quill --from alice --to bob --amount 1")
-	return sh.json("pay --ledger quill --from alice --to bob --amount 7")["height"].(float64)
+	return sh.awaitBlockOf(sh.json("pay --ledger quill --from alice --to bob --amount 7"), "v0", "v1", "v2")
+}
+
+// awaitBlockOf returns the height of a receipt of quill, once some validators have that block. A receipt shows only that one node has it.
+func (sh shell) awaitBlockOf(receipt object, validators ...string) float64 {
+	height := receipt["height"].(float64)
+	for _, validator := range validators {
+		sh.await(validator+" has the block", func() bool { return sh.report(validator).Height >= uint64(height) })
+	}
+	return height
 }
 
 func TestANodeThatLacksARetiredLedgersLastBlocksPassesNothingOffAsFinal(t *testing.T) {

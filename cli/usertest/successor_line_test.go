@@ -20,6 +20,8 @@ func TestASecondTakeOverRefusesTheFirstLedgersExport(t *testing.T) {
 	sh.run("consumer export quill --out", second)
 	sh.run("pay --ledger quill --from alice --to bob --amount 7")
 	sh.await("the provider has read a block of it", func() bool { return sh.json("consumer show quill")["reported_height"] != 0.0 })
+	sh.awaitNode("v2", "2")
+	sh.awaitNode("v3", "2")
 	sh.retireUnclosed()
 
 	const cause = "not an export of quill (id 2)"
