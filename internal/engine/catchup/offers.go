@@ -35,7 +35,8 @@ func (c *chase) lose(spent, now time.Duration) {
 // validators whose offers have not failed. Without any, the sources take turns, so that no number of
 // false offers can hide a true one.
 func (s *Sync) chooseSnapshot(head *ledger.Head, now time.Duration) *restore {
-	above := head.Height + max(s.config.SnapshotGap, blocksWorth(head))
+	worthAbove := head.Height + max(s.config.SnapshotGap, blocksWorth(head))
+	above := worthAbove
 	if s.behindSince != never && now >= s.behindSince+s.stuckAfter(kindBody) {
 		above = head.Height
 	} else {
@@ -71,7 +72,11 @@ func (s *Sync) chooseSnapshot(head *ledger.Head, now time.Duration) *restore {
 	default:
 		best, next.offerAt = slices.Max(next.snapshots), now
 	}
-	return &restore{height: best, sponsor: next, startedAt: now, steps: steps{progressAt: now}}
+	r := &restore{height: best, sponsor: next, startedAt: now, steps: steps{progressAt: now}}
+	if best <= worthAbove {
+		r.stuckAfter = new(head.Height)
+	}
+	return r
 }
 
 // stuckAfter is how long blocks may fail to come before any later snapshot will do, and how long a snapshot may

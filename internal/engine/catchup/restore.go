@@ -27,6 +27,9 @@ type restore struct {
 	helpers []*source
 	// sponsor, if set, is the source whose turn it is. Its manifest outweighs all others.
 	sponsor *source
+	// stuckAfter is set if the snapshot is too near to be worth a jump, and is taken only because the block after that height has
+	// not come. The node's own link may be why, so blocks are asked for meanwhile, and the first that comes ends the restore.
+	stuckAfter *uint64
 	// gathering means that the manifest is chosen, and that the Sync's download is this restore's.
 	gathering bool
 	startedAt time.Duration
@@ -79,7 +82,7 @@ func (s *Sync) stuckAt(r *restore) time.Duration {
 func (s *Sync) endRestore(head *ledger.Head, now time.Duration) {
 	switch r := s.restore; {
 	case r == nil:
-	case r.height <= head.Height:
+	case r.height <= head.Height, r.stuckAfter != nil && *r.stuckAfter < head.Height:
 		s.restore = nil
 	case now >= s.stuckAt(r):
 		for _, from := range s.asker.sources {
@@ -134,7 +137,7 @@ func (s *Sync) advanceRestore(head *ledger.Head, now time.Duration) (found Found
 	if now < s.mayGiveUpAt {
 		s.asker.wakeBy(s.mayGiveUpAt)
 	}
-	if restoring = r.gathering && now < s.blocksResumeAt; restoring {
+	if restoring = r.gathering && r.stuckAfter == nil && now < s.blocksResumeAt; restoring {
 		s.asker.wakeBy(s.blocksResumeAt)
 	}
 	return found, restoring, err
@@ -218,7 +221,7 @@ func (s *Sync) chooseManifest() {
 		return
 	}
 	r.gathering, r.helpers, r.progressAt = true, agreeing, s.asker.now
-	if s.blocksResumeAt == 0 {
+	if s.blocksResumeAt == 0 && r.stuckAfter == nil {
 		s.blocksResumeAt = s.asker.now + blocksWait
 	}
 }

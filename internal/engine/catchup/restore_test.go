@@ -59,3 +59,17 @@ func TestASnapshotThatItsSourceHasDroppedIsGivenUpAtOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, h.top(), l.restore.height)
 }
+
+func TestANodeThatWasNotHeardClosesAShortGapByBlocks(t *testing.T) {
+	chunks := 0
+	l := newLaggard(t, newHistory(t), 100, silent, silent)
+	l.runUntil(15*time.Second, idle, l.isLevel)
+	for i := range l.peers {
+		l.peers[i] = counting(&chunks)
+		l.Unlinked(peer.ID{byte(i)})
+		l.OnStatus(peer.ID{byte(i)}, &wire.Status{First: 1, Final: l.history.top(), Snapshots: []uint64{l.history.top()}}, 1000)
+	}
+	require.True(t, l.runUntil(time.Second, idle, l.isLevel))
+	require.Zero(t, l.jumps)
+	require.Zero(t, chunks)
+}
