@@ -84,6 +84,7 @@ func (f *Follower) Advance(h *height.Height, alarm *pace.Alarm) {
 	if h.Final() == nil {
 		f.Out.Post(h.Round.Route.AskOthers(alarm)...)
 		f.Router.UrgeSkips(h, alarm)
+		f.Out.Post(h.Round.Block.Stream().Redeal(alarm)...)
 		f.seek(h, alarm)
 	}
 	block := h.Round.Block

@@ -29,14 +29,15 @@ func (s *Search) byShards(alarm *pace.Alarm) (hasAsked bool) {
 		if lacking++; lacking > mostPulled {
 			break
 		}
-		dueAt := gap.AgainAt
+		dueAt, proven := gap.AgainAt, []int(nil)
 		if gap.Pulls == 0 {
-			dueAt = lossSince(stream, gap) + 2*fanOut + overdue
+			dueAt, proven = lossSince(stream, number, gap)
+			dueAt += 2*fanOut + overdue
 		}
 		if !alarm.Reached(dueAt) {
 			continue
 		}
-		asked := s.shardSources(gap.Pulls, alarm.Now)
+		asked := s.shardSources(gap.Pulls, proven, alarm.Now)
 		s.Out.Send(outbox.Control, peerset.To(asked...), &wire.Message{WantShards: stream.Want(number)})
 		s.Work.Pulls.Add(1)
 		wait := s.Peers.Farthest(asked) + (fanOut+overdue/4)<<min(gap.Pulls, 6)
@@ -48,18 +49,26 @@ func (s *Search) byShards(alarm *pace.Alarm) (hasAsked bool) {
 }
 
 // lossSince returns when the evidence began that a part's missing shards are lost. Either half of its helpers have
-// outrun the others, or no helper of any part has brought anything.
-func lossSince(stream *spread.Stream, gap *spread.Gap) time.Duration {
+// outrun the others, or those of a later part have, or no helper has brought anything. proven are that later part's.
+func lossSince(stream *spread.Stream, number int, gap *spread.Gap) (_ time.Duration, proven []int) {
 	if gap.IsHalfHere {
-		return gap.GrewAt
+		return gap.GrewAt, nil
 	}
-	return max(gap.GrewAt, stream.GrewAt)
+	at, proven := stream.OvertakenAt(number)
+	return max(gap.GrewAt, at), proven
 }
 
 // shardSources returns whom to ask for a part after so many tries. A nearby validator answers soonest, but only the
 // leader is sure to have it. Once both have failed, one cut may hide both, so every other try then goes
 // to a peer at any distance.
-func (s *Search) shardSources(pulls int, now time.Duration) []*peerset.Peer {
+//
+// If most of a part is missing, the neighbours lack it too. A helper with a proven path then comes first, which spares the leader.
+func (s *Search) shardSources(pulls int, proven []int, now time.Duration) []*peerset.Peer {
+	if len(proven) > 0 && s.Rider.Via() == nil {
+		if helper := s.Peers.Next(func(p *peerset.Peer) bool { return slices.Contains(proven, p.Seat) }); helper != nil {
+			return []*peerset.Peer{helper}
+		}
+	}
 	sure, nearbyTurn := s.Peers.At(s.height.Leader()), 0
 	if carrier := s.Rider.Via(); carrier != nil {
 		// A rider's neighbours are most likely beyond the same cut, so its carrier comes first.

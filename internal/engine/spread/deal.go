@@ -72,6 +72,8 @@ type dealer struct {
 	early, late int
 	// freeAt is when each seat should have passed on all that it was dealt.
 	freeAt map[int]time.Duration
+	// watched are the parts whose helpers may yet turn out to be cut off.
+	watched []*handout
 }
 
 // choose returns the seats that pass on a part's shards. Late parts take the nearest, and early ones
@@ -132,6 +134,9 @@ func (s *Stream) FanOut() time.Duration { return s.Sending(s.shardBytes() * s.Pe
 // Deal hands send the letters that take the leader's next part to everyone, once that is signed. Without
 // data, it is only a sign of life.
 func (s *Stream) Deal(data []byte, helpers peerset.Helpers, haste Haste, now time.Duration, send func([]outbox.Letter)) error {
+	if s.hasLostHelpers {
+		helpers = s.reachable(helpers)
+	}
 	shape := shapeOf(len(data), s.shardBytes(), s.Peers.Members().Len(), helpers, haste)
 	fanOut := s.Sending(len(data) / max(shape.needed, 1) * s.Peers.Members().Len())
 	seats := s.dealer.relieve(s.dealer.choose(helpers, shape.total, haste), helpers, fanOut, now)
@@ -144,6 +149,7 @@ func (s *Stream) Deal(data []byte, helpers peerset.Helpers, haste Haste, now tim
 	s.Sign(p.word.Unsigned(), func(signature chain.Signature) {
 		p.word.Signature, in.signed = signature, true
 		send(s.lettersOf(p, seats, now))
+		s.watch(p, seats, helpers, now)
 	})
 	return nil
 }
@@ -154,15 +160,18 @@ func (s *Stream) lettersOf(p *part, seats []int, now time.Duration) (letters []o
 	}
 	for index, seat := range seats {
 		// The set may have shrunk while the word was being signed.
-		if seat >= s.Peers.Members().Len() {
-			continue
+		if seat < s.Peers.Members().Len() {
+			letters = append(letters, s.letterToHelper(p, index, seat))
 		}
-		m := p.shard(index)
-		m.Shard.PassOn = true
-		letter := outbox.Block.Letter(s.Peers.ToSeat(seat), m)
-		// Meanwhile the leader of a large block has forwards to read.
-		letter.InJob = p.size() > wholeTotalBytes
-		letters = append(letters, letter)
 	}
 	return letters
+}
+
+func (s *Stream) letterToHelper(p *part, index, seat int) outbox.Letter {
+	m := p.shard(index)
+	m.Shard.PassOn = true
+	letter := outbox.Block.Letter(s.Peers.ToSeat(seat), m)
+	// Meanwhile the leader of a large block has forwards to read.
+	letter.InJob = p.size() > wholeTotalBytes
+	return letter
 }
