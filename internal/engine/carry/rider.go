@@ -89,6 +89,8 @@ type search struct {
 	wanted  sign
 	waves   int
 	againAt time.Duration
+	// soughtAt is when the first wave should have reached all who were asked, or 0.
+	soughtAt time.Duration
 	// isUnheard means that the path to the leader is broken. That is looked at again from checkAt.
 	isUnheard bool
 	checkAt   time.Duration
@@ -308,6 +310,9 @@ func (r *Rider) Presence(seat int, now time.Duration) (_ consensus.Presence, qui
 
 // IsUnheard reports whether the path to the round's leader was broken when it was last looked at.
 func (r *Rider) IsUnheard() bool { return r.search.isUnheard }
+
+// SoughtAt returns when some peers in every region had been asked for the round's leader, or 0 if none has.
+func (r *Rider) SoughtAt() time.Duration { return r.search.soughtAt }
 
 // MayLead reports whether a seat's turn would be waited for.
 func (r *Rider) MayLead(seat int, now time.Duration) bool {

@@ -1,6 +1,7 @@
 package carry
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,7 +51,7 @@ func (r *Rider) Seek(expected Expected, alarm *pace.Alarm) []outbox.Letter {
 	}
 	const mostDoublings = 6
 	s.againAt = alarm.Now + r.Peers.Farthest(wave) + slack<<min(s.waves, mostDoublings)
-	s.waves++
+	s.waves, s.soughtAt = s.waves+1, cmp.Or(s.soughtAt, alarm.Now+r.Peers.Farthest(wave)/2)
 	alarm.Set(s.againAt)
 	r.Work.Seeks.Add(1)
 	seek := &wire.Seek{Position: s.position, Proposal: wanted == theProposal}

@@ -87,19 +87,28 @@ func (v *Voter) leaderPresence(h *height.Height, now time.Duration) (_ consensus
 		return consensus.Gone, 0
 	}
 	presence, quietSince := v.Rider.Presence(leader, now)
-	if presence == consensus.Present && v.owesGreeting(h) {
-		begun, _ := h.Expects(v.Rider.TripTo(leader)/2, 0)
-		return consensus.Quiet, begun
+	if presence == consensus.Gone || !v.owesGreeting(h) {
+		return presence, quietSince
+	}
+	missed, isUnheard := v.Tallies.Missed(h.Member(leader).Name), v.Rider.IsUnheard()
+	switch {
+	case isUnheard && h.Round.Round > 0 && !h.Opening().Has(leader) && !v.Rider.SeesCut(now):
+		// It had the whole of the last round in which to speak, and its machine has not even acknowledged the skips.
+		return consensus.Gone, 0
+	case presence == consensus.Quiet:
+	case missed > 1 || missed == 1 && isUnheard:
+		// One block suffices only if the path is broken, since that block's leader may have left it out on purpose.
+		quietSince, _ = h.Expects(v.Rider.TripTo(leader)/2, 0)
+		return consensus.Quiet, quietSince
+	case isUnheard && v.Rider.SoughtAt() != 0:
+		return consensus.Quiet, v.Rider.SoughtAt()
 	}
 	return presence, quietSince
 }
 
-// owesGreeting reports whether the leader has shown no sign of life in its round, nor in the last blocks. One block
-// suffices only if the path to it is broken, since that block's leader may have left it out on purpose.
+// owesGreeting reports whether the leader has shown no sign of life at this height, though it should have.
 func (v *Voter) owesGreeting(h *height.Height) bool {
-	missed := v.Tallies.Missed(h.Member(h.Leader()).Name)
 	greets := v.Pace.Greets() && (h.Round.Round > 0 || !h.Parent.IsQuick())
 	hasSpoken := func(p *peerset.Peer) bool { return p.HeardAt >= h.BegunAt }
-	return greets && h.Round.Block.Stream().HeardAt == 0 && !h.Leads() &&
-		(missed > 1 || missed == 1 && v.Rider.IsUnheard()) && !slices.ContainsFunc(v.Peers.At(h.Leader()), hasSpoken)
+	return greets && h.Round.Block.Stream().HeardAt == 0 && !h.Leads() && !slices.ContainsFunc(v.Peers.At(h.Leader()), hasSpoken)
 }
