@@ -31,6 +31,13 @@
 #define EARLY_LOCKS     11 /* R8: it takes a peer's word from a round in which that peer may still commit */
 #define COPIED_LOCKS    12 /* R8: it counts peers that are restored too */
 
+/* From here on, the record is rolled back with its disk, and so looks sound until R9 finds a vote that it lacks. */
+#define ROLLED_BACK     50 /* no mistake */
+#define KEEPS_CLEARED   51 /* R9: it may still sign wherever its answers allowed that before */
+#define LOSS_UNSTORED   52 /* R9: only the node knows of the loss, so a restart ends it */
+#define NO_WITNESS      53 /* no mistake, but the limit of R9: the certificate lacks the vote of validator 1 */
+#define IS_ROLLBACK     (FLAW >= ROLLED_BACK && FLAW <= NO_WITNESS)
+
 #define VALIDATORS SIGNERS
 #include "blocks.pml"
 
@@ -53,10 +60,12 @@ byte voted[SIGNERS];   /* the kinds signed at the position, as a mask */
 bit early[SIGNERS];    /* it has signed a plain prepare in round 0 of the next height */
 byte closed;           /* who has closed the ledger below the last height, as a mask */
 byte copied;           /* whose record is a copy, as a mask */
+byte outdated;         /* whose record is old and looks sound, as a mask */
 
 byte barred[SIGNERS]; /* the positions, from FIRST, that its honest node denies itself by R1, R2, R4 and R5 */
 byte unsure[SIGNERS]; /* the positions, from FIRST, that only R1 clears, until R8 is met there */
 byte heard[SIGNERS];  /* whose locks it has taken for R8 at its height, as a mask */
+byte pending[SIGNERS]; /* what barred becomes when R9 applies R4 to the same answers */
 byte watched;         /* one vote, picked at will, that the first or the last signer must never contradict */
 
 hidden byte p, v, early_enough, intact, cleared, heirs_agree, conflict, forked, silenced, reopened;
@@ -69,6 +78,8 @@ hidden byte p, v, early_enough, intact, cleared, heirs_agree, conflict, forked, 
 #define EXISTS(p, block)     ((p) >= FIRST && (p) < END && IS_BLOCK(HEIGHT(p), block))
 #define IS_OPEN              (!HAS(closed, me) || FLAW == VOTES_CLOSED)
 #define MAY_VOTE(p, block)   (EXISTS(p, block) && IS_OPEN && !HAS(barred[me], (p) - FIRST))
+#define AWAITS_WITNESS       (HAS(outdated, me) && (FLAW != NO_WITNESS || me == 0))
+#define NEEDS_LOCKS          (HAS(copied, me) && HAS(unsure[me], here - FIRST))
 #define NEXT                 AT(HEIGHT(here) + 1, 0)
 
 #define MAY_STACK(h, block) (IS_OPEN && (IS_HOSTILE || HEIGHT(here) <= SPLIT || ON_FINAL_PARENT(h, block)))
@@ -124,7 +135,7 @@ inline enter_next_height() {
 
 inline prepare(block) {
 	atomic {
-		MAY_VOTE(here, block) && !HAS(voted[me], PREPARE) && LOCK_ALLOWS(block) && !HAS(unsure[me], here - FIRST) &&
+		MAY_VOTE(here, block) && !HAS(voted[me], PREPARE) && LOCK_ALLOWS(block) && !NEEDS_LOCKS &&
 			(ON_FINAL_PARENT(HEIGHT(here), block) || SLIPS_BY(HEIGHT(here), block)) && QUICK_ALLOWS(block) ->
 		voted[me] = voted[me] | BIT(PREPARE);
 		sign(PREPARE, here, block)
@@ -162,17 +173,35 @@ inline commit(block) {
 
 /*
  * R4 and R5. Every node may have been wiped, so each answers with no more than its signer's position, which leaves
- * out early votes. Whoever may be restored may have been so before it answers.
+ * out early votes. Whoever may be restored may have been so before it answers. One that is rolled back then
+ * passes for intact, and its word that it is not may never arrive.
  */
-inline ask(limit) {
+inline ask(limit, under_r4) {
 	early_enough = 0;
 	intact = 0;
 	for (v : 0 .. SIGNERS - 1) {
 		early_enough = early_enough + (v != me && (v < RESTORED || position[v] < (limit)));
-		intact = intact + (!HAS(copied, v) && position[v] < (limit))
+		intact = intact + (IS_ROLLBACK && v < RESTORED -> v != me : !HAS(copied, v) && position[v] < (limit))
 	}
-	cleared = (FLAW == COPY_UNNOTICED -> IS_QUORUM(early_enough + 1) :
-		3 * (BYZANTINE + early_enough) > 2 * (TOTAL - 1) && 3 * (BYZANTINE + intact) >= TOTAL)
+	cleared = (under_r4 -> 3 * (BYZANTINE + early_enough) > 2 * (TOTAL - 1) && 3 * (BYZANTINE + intact) >= TOTAL : IS_QUORUM(early_enough + 1))
+}
+
+/* R1 and R2, for every position at once. */
+inline weigh_answers(denied, under_r4) {
+	denied = 0;
+	for (p : FIRST .. END - 1) {
+		ask(AT(HEIGHT(p) + 1, 0), under_r4);
+		heirs_agree = cleared;
+		ask(AT(HEIGHT(p) - 1, 0), under_r4);
+		if
+		:: cleared && heirs_agree
+		:: else ->
+			ask(p - 1, under_r4);
+			denied = denied | ((ROUND(p) == 0 || !cleared) << (p - FIRST));
+			unsure[me] = unsure[me] | ((ROUND(p) > 0 && cleared && under_r4 && FLAW != OPEN_LOCKS) << (p - FIRST))
+		fi
+	}
+	skip
 }
 
 /* R8. Each peer speaks at a moment of its own, from a round that R1 has cleared. The Byzantine ones deny any lock. */
@@ -182,7 +211,7 @@ inline ask(limit) {
 
 inline take_lock_of(peer) {
 	d_step {
-		EXISTS(here, 0) && HAS(unsure[me], here - FIRST) && MAY_TELL(peer) ->
+		EXISTS(here, 0) && NEEDS_LOCKS && MAY_TELL(peer) ->
 		heard[me] = heard[me] | BIT(peer);
 		if
 		:: lock_at[peer] > lock_at[me] -> lock_at[me] = lock_at[peer]; lock_on[me] = lock_on[peer]
@@ -216,7 +245,7 @@ end:
 	}
 
 	/* S2 */
-	:: d_step { NEXT < END + (RESTORED > 1) && (DECIDED(HEIGHT(here)) || NEXT < END && HAS_LOCK(NEXT)) -> enter_next_height() }
+	:: d_step { !AWAITS_WITNESS && NEXT < END + (RESTORED > 1) && (DECIDED(HEIGHT(here)) || NEXT < END && HAS_LOCK(NEXT)) -> enter_next_height() }
 	:: d_step {
 		EXISTS(here, 0) && ROUND(here) < ROUNDS - 1 && (SKIPPED(here) || FLAW == UNPROVEN_ROUND && IS_HOSTILE) ->
 		here++;
@@ -233,26 +262,30 @@ end:
 
 	/* S6. A blank record stands for every older one, and for one that is lost. Then come R1 and R2. */
 	:: d_step {
-		me < RESTORED && !HAS(copied, me) ->
-		copied = copied | BIT(me);
+		me < RESTORED && !HAS(copied | outdated, me) ->
+		copied = copied | (!IS_ROLLBACK << me);
+		outdated = outdated | (IS_ROLLBACK << me);
 		here = 0;
 		voted[me] = 0;
 		early[me] = 0;
 		stacked[me] = 0;
 		unlock();
-		for (p : FIRST .. END - 1) {
-			ask(AT(HEIGHT(p) + 1, 0));
-			heirs_agree = cleared;
-			ask(AT(HEIGHT(p) - 1, 0));
-			if
-			:: cleared && heirs_agree
-			:: else ->
-				ask(p - 1);
-				barred[me] = barred[me] | ((ROUND(p) == 0 || !cleared) << (p - FIRST));
-				unsure[me] = unsure[me] | ((ROUND(p) > 0 && cleared && FLAW != OPEN_LOCKS && FLAW != COPY_UNNOTICED) << (p - FIRST))
-			fi
-		}
-		skip
+		weigh_answers(barred[me], (!IS_ROLLBACK && FLAW != COPY_UNNOTICED));
+#if IS_ROLLBACK
+		weigh_answers(pending[me], true)
+#endif
 	}
+
+	/* R9. The certificate of the past height has its vote, and it cannot leave that height without the block. */
+	:: d_step {
+		AWAITS_WITNESS ->
+		outdated = outdated & ~BIT(me);
+		copied = copied | BIT(me);
+		barred[me] = (FLAW == KEEPS_CLEARED -> barred[me] : pending[me]);
+		pending[me] = 0
+	}
+#if FLAW == LOSS_UNSTORED
+	:: d_step { HAS(copied, me) -> unsure[me] = 0; weigh_answers(barred[me], false) }
+#endif
 	od
 }
