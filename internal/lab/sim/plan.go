@@ -31,6 +31,8 @@ type plan struct {
 	senders []string
 	// paging, if set, keeps every state in pages within those limits.
 	paging *state.Limits
+	// beforePageChange, if set, hears of each thing that is about to be done to a file of pages.
+	beforePageChange func(n *node, change string)
 	// ballast is how many idle accounts each consumer has, to make its snapshots large.
 	ballast int
 	// latency is the longest that a message takes between two validators in fair weather.
