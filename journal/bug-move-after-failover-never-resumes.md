@@ -14,6 +14,9 @@ The mover's status names the loss, who has not answered, and its marker. Deletin
 **Why the rule stays.** No code was tried. The only other answer to be had is that of the failover's new host, which knows nothing of its seat's votes, and [counting it is unsafe](bug-move-after-failover-never-closes.md) for an ended ledger.
 A halted one is no different: a block may be final at its open height, signed by the mover, the dead host and a lying validator. If the new host could vouch, the mover, the liar and the fourth would make a quorum for another block.
 
+**That is no proof that it cannot be mended.** R5 and R7 already let two validators of four get over a loss together, on the word of the other two, and one liar can fork that too.
+So the new key could answer for its seat as one that has lost its record, at no more risk. It would need the provider's proven word on whose key that is, and care for an old key that is still in use. This has not been tried.
+
 **What avoids it.** The manual's move copies `data/` if any ledger is halted, and the tester's script passes with `data/` copied. That does not help a disk that dies.
 
 **Test.** `TestAValidatorGetsANewDiskInAHaltAfterAnotherHasFailedOver` is expected to fail.

@@ -79,4 +79,10 @@ Of about 500 fresh seeds, two failed, and neither for R9. After these two change
 ## What went and came
 
 No marker, timer or peer message came, and none went: the checks on files are still needed where there is no witness. One request to the signer came, and one bound, the 16 certificates.
-R9 is about 140 lines, and the check of older homes grew by about 60. R9 only takes permissions away, so the Spin models were not changed.
+R9 is about 140 lines, and the check of older homes grew by about 60.
+
+## In the model
+
+At first R9 was left out of Spin, since it only takes permissions away. But that says nothing of whether it takes enough. [The signer's model](../internal/consensus/model/README.md#the-signer) now rolls back two records of four, unnoticed.
+Each passes for intact to the other for good, which is worse than the code allows. That is safe over one height and two rounds. It forks if a validator keeps what its answers had cleared,
+if the signer does not store the loss, or if the certificate names only one of the two.

@@ -78,9 +78,41 @@ Twelve such cuts in namespaces now stop it for at most 2.9 s, and 240 simulated 
 | `signer/shift`, 340 lines; `host/remotesigner`, 420; `host/signerhost`, 950 | The guard that watched every ledger before a failover, 80 lines, its manual and its known issue |
 | One message and one timer, the beat, between node and signer. Nothing between peers | 11 of the supervisor's 86 methods, into `signingkeys`, `inquiry`, `restartplan` and `diskwatch` |
 
-Replacing a key that is lost for good now always takes `rotate-key --force`, so the command no longer tells the harmless case from the fatal one. It [still stops a ledger that needs that key](bug-gap-lost-signing-key-stops-ledger.md).
+For a while, replacing a lost key always took `rotate-key --force`, which taught operators to force the fatal case too. The command now asks each ledger for [a proof of its standing](proof-of-standing.md),
+and goes on if that block's certificate lacks the validator. That is 40 lines with no timer, where the old guard polled for a time. A dead consumer still brings a refusal, since it [may need the old key](bug-gap-lost-signing-key-stops-ledger.md).
 
-## Still slower than 5 s
+## Takeovers that took over 5 s
 
-A primary that only follows was cut off from its peers. Six seconds later the signer took the shift from the healthy standby, since the primary still said that it was in touch. By reading,
-it counts links that are dead but have not timed out. A new holder is then spared for 10 s, so the ledger stalled for 11. Two takeovers in a row once took 12.4 s. Neither is mended.
+A tester (a model) ran four validators in 13 network namespaces, with one down so that every vote was needed. It recorded each host's status four times a second. That record showed three causes.
+
+| Stall | Cause | Cure |
+| --- | --- | --- |
+| 11 s, as a primary that was cut off got its shift back | It counted links that were dead and had not timed out | A host counts only a validator that speaks. After two quiet beats it asks one, then up to eight, and after five it is lonely |
+| 5.1 to 6.7 s for one cut, and 10 to 12.4 s for two in a row | A lonely holder was replaced only once its rival had a newer block. A ledger that needs its vote makes none, so it went by the slower loss of touch | Since a lonely host has asked, silence now counts on a stalled ledger too. It is replaced after two beats of a rival that is not lonely |
+| 21 s, amid 200 random faults | Wiped hosts held the shifts while 1,700 blocks behind, one of them beside a level standby. Every new holder was spared for 10 s | A new holder has seven of its own beats to reach a validator and draw level. It gets twice what the last holder took, so that two slow hosts do not swap for ever |
+
+| Option | Why not |
+| --- | --- |
+| Count a link only if it has spoken lately, without asking | Nobody speaks on a halted ledger, so no primary would return there |
+| Ask the kernel whether the link is stalled | It knows only once something has been sent |
+| Spare a new holder for a fixed 2 s | Hosts that need longer would never sign |
+
+No message or timer came: the question is a status request, and the beat times it. Two tests of links in the engine went, and so did the roster's second height for each host.
+
+| The same scripts, one run each on four shared cores | Longest pause before | After |
+| --- | --- | --- |
+| A primary is cut off while it waits for its shift | 11.1 s | Under 2 s, and the shift stays |
+| One primary is killed, frozen or cut off in three ways | 6.7 s | 3.0 s |
+| 200 random faults, four at a time, under load | 21.1 s | 9.2 s |
+
+The first two rows ran without load afterwards. In the third, the machine's other load differed, and wiped hosts had half as many blocks to fetch, so not all of that gain is the change's.
+The two pauses of over 5.1 s that all ledgers shared ended within a second of a quorum's signers being back. One of 8.3 s, on the quick ledger alone, spanned two rounds of faults and was not traced further.
+In the simulator, a ledger that needs every vote now goes on within 5 s of a second failure, and of a cut at any moment of a primary's return.
+
+## Two checks that had been loosened
+
+The simulator had let a host that stands by catch up as any follower does, by most of the validators that it meets. With the check restored, seed 207 had one answer from block 2 when block 4 was final before its start.
+It serves the validator's published name, so it now needs a quorum's answers, or a block that is newer than its start. It dials more than eight validators only if the ledger has stalled and it lacks that quorum.
+
+The simulator had also excused the message that a block is "ahead of most validators' clocks" if any one clock had ever run fast. The message was false there: the node took every validator that it had not heard to share its own clock,
+and it spoke while it was saving the very block. It now counts only clocks that it has read. `TestAValidatorThatHearsFewClocksDoesNotSpeakForMost` failed before that.
