@@ -8,6 +8,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine/intake"
 	"harbor/internal/engine/mempool"
+	"harbor/internal/engine/pace"
 	"harbor/internal/engine/verify"
 	"harbor/internal/ledger"
 	"harbor/internal/storage/state"
@@ -121,11 +122,10 @@ func (b *Batch) answer(untilRoom time.Duration) {
 
 // untilRoom is how long it is until the next block should be final.
 func (d *Door) untilRoom() time.Duration {
-	const soonest = 100 * time.Millisecond
 	if coming := d.coming.Load(); coming != nil {
-		return max(coming.due+coming.usual-d.clock.Uptime(), soonest)
+		return max(coming.due+coming.usual-d.clock.Uptime(), pace.Moment)
 	}
-	return soonest
+	return pace.Moment
 }
 
 func (d *Door) isOpen(head *ledger.Head) bool { return d.closed(head) == nil }

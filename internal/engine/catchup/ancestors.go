@@ -13,7 +13,7 @@ import (
 
 // lacksFor is how long a source that lacked some ancestors is not asked for them. Nobody may have
 // those that an old program pruned, so lacking them is no failure.
-const lacksFor = 30 * time.Second
+const lacksFor = slowestAnswer / 2
 
 // unprunedPage keeps an answer as cheap as a block, where each header takes a read of its own.
 const unprunedPage = 64

@@ -2,9 +2,9 @@ package catchup
 
 import (
 	"errors"
-	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/pace"
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
@@ -18,10 +18,6 @@ import (
 const (
 	// maxLinked bounds the hashes held below an anchor. Peers have a snapshot far nearer than that.
 	maxLinked = 1 << 16
-	// retrialAfter spaces the trials of one source.
-	retrialAfter = time.Second
-	// liableEvery is how often Config.Liable is asked again.
-	liableEvery = 100 * time.Millisecond
 )
 
 // An anchor holds the proven hashes from a height down.
@@ -111,7 +107,7 @@ func (s *Sync) vouch(record *blockstore.Record, fetch light.Fetch) error {
 		s.tip() == light.LinkOf(&header.Header) {
 		return nil
 	}
-	s.asker.wakeBy(s.asker.now + liableEvery)
+	s.asker.wakeBy(s.asker.now + pace.Moment)
 	return errNotYet
 }
 
@@ -139,14 +135,14 @@ func (s *Sync) linkedHash(head *ledger.Head) (hash chain.Hash, known bool) {
 
 // findAnchor tries the sources in turn, so that those on a false history cannot keep it from the others.
 func (s *Sync) findAnchor(head *ledger.Head) {
-	if s.trial == nil || s.asker.now >= s.trial.progressAt+longestAnswerWait {
+	if s.trial == nil || s.asker.now >= s.trial.progressAt+pace.AnswerWait {
 		s.nextTrial(head)
 	}
 	t := s.trial
 	if t == nil {
 		return
 	}
-	s.asker.wakeBy(t.progressAt + longestAnswerWait)
+	s.asker.wakeBy(t.progressAt + pace.AnswerWait)
 	got := s.asker.ask(request{block: wire.WantBlock{Height: t.height, Part: wire.PartSigners}}, is(t.from))
 	if got == nil {
 		return
@@ -185,7 +181,7 @@ func (s *Sync) nextTrial(head *ledger.Head) {
 	case now < next.trialAt:
 		s.asker.wakeBy(next.trialAt)
 	default:
-		next.trialAt = now + retrialAfter
+		next.trialAt = now + pace.AskEvery
 		s.trial = &trial{from: next, height: next.final, steps: steps{progressAt: now}}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor/internal/engine/outbox"
+	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
@@ -70,8 +71,7 @@ type asker struct {
 
 const (
 	// longestSilence is the most that doubling makes of a wait.
-	longestSilence = 16 * time.Second
-	probeEvery     = time.Second
+	longestSilence = pace.AnswerWait << 3
 )
 
 func (a *asker) laneOf(s *source) *lane {
@@ -141,7 +141,7 @@ func (a *asker) begin(now time.Duration) {
 		}
 		a.laneOf(q.source).onLate(q, now)
 		// One silence counts once, however many questions it leaves open.
-		if now >= min(q.source.benchedUntil, q.source.benchedAt+longestAnswerWait) {
+		if now >= min(q.source.benchedUntil, q.source.benchedAt+pace.AnswerWait) {
 			q.source.failures += 3
 			a.bench(q.source)
 		}
@@ -282,7 +282,7 @@ func (a *asker) probe(r request) (searching bool) {
 		return true
 	}
 	if a.now >= a.probeAt && !a.has(func(q *question) bool { return q.request == r && q.isProbe && isAwaited(q) }) {
-		next.probedAt, a.probeAt = a.now, a.now+probeEvery
+		next.probedAt, a.probeAt = a.now, a.now+pace.AskEvery
 		a.put(r, next).isProbe = true
 	}
 	if a.now < a.probeAt {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor/internal/engine/pace"
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
@@ -17,8 +18,7 @@ const (
 	// segmentEvery spaces the segments that a pass looks at, since each may take a read.
 	segmentEvery = 10 * time.Millisecond
 	// skipAfter is how long a certificate may fail to come before it is left to the next pass.
-	skipAfter = 10 * time.Second
-	passEvery = time.Second
+	skipAfter = pace.GiveUpAfter
 )
 
 // A pass goes down the pruned heights as far as the horizon, and fetches the certified headers that the node
@@ -67,7 +67,7 @@ func (s *Sync) nextSegment() {
 	}
 	p.missing, p.next = s.config.Blocks.MissingCertificates(p.next)
 	if p.progressAt, p.nextAt = now, now+segmentEvery; p.next == 0 {
-		p.nextAt = now + passEvery
+		p.nextAt = now + pace.AskEvery
 	}
 }
 

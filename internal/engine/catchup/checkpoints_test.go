@@ -127,6 +127,6 @@ func TestOnlyTheChunksThatHoldDamagedPagesAreFetched(t *testing.T) {
 
 func TestANodeGivesUpOnPagesThatNoPeerHas(t *testing.T) {
 	l, _ := newDamaged(t, silent, forging)
-	require.False(t, l.runUntil(leastStuck, l.mend, l.isLevel))
+	require.False(t, l.runUntil(pace.AbsentAfter, l.mend, l.isLevel))
 	require.ErrorIs(t, l.Mend(0, new(pace.NewAlarm(l.now+time.Minute))), errNotMended)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"harbor/internal/engine/pace"
 	"harbor/internal/p2p/wire"
 )
 
@@ -49,9 +50,8 @@ type lane struct {
 }
 
 const (
-	leastAnswerWait   = 500 * time.Millisecond
-	longestAnswerWait = 2 * time.Second
-	slowestByte       = 400 * time.Nanosecond
+	leastAnswerWait = pace.AnswerWait / 4
+	slowestByte     = 400 * time.Nanosecond
 	// slowestAnswer bounds every wait. It has room for a chunk at 35 kbit/s.
 	slowestAnswer = time.Minute
 	firstBudget   = 1 << 20
@@ -68,9 +68,9 @@ func (l *lane) guess(k kind) int { return cmp.Or(l.answerBytes[k], firstGuess) }
 // connection needs several round trips for one.
 func (l *lane) usualWait(k kind, roundTrip time.Duration) time.Duration {
 	if k != kindBody {
-		return longestAnswerWait
+		return pace.AnswerWait
 	}
-	return min(leastAnswerWait+6*roundTrip+time.Duration(l.answerBytes[k])*slowestByte, longestAnswerWait)
+	return min(leastAnswerWait+6*roundTrip+time.Duration(l.answerBytes[k])*slowestByte, pace.AnswerWait)
 }
 
 // onLate halves the budget, once for all the questions that were put under it.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor/internal/engine/pace"
 	"harbor/internal/ledger"
 )
 
@@ -90,5 +91,5 @@ func (s *Sync) stuckAfter(of ...kind) time.Duration {
 	for _, k := range of {
 		slowest = max(slowest, l.slow[k])
 	}
-	return leastStuck + slowest
+	return pace.AbsentAfter + slowest
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor/internal/engine/pace"
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
@@ -41,15 +42,13 @@ const (
 	maxHelpers  = 8
 	chunkWindow = 16
 	// chunkSpan bounds how far past a chunk that is missing the download goes, since later ones wait in memory.
-	chunkSpan  = 4 * chunkWindow
-	leastStuck = 5 * time.Second
+	chunkSpan = 4 * chunkWindow
 	// giveUpEvery spaces the restores that end because their snapshot was dropped, since a peer can
 	// withdraw and renew an offer at will.
-	giveUpEvery = 2 * time.Second
+	giveUpEvery = pace.AnswerWait
 	// blocksWait is how long chunks have the links to themselves. It runs once until a snapshot is
 	// whole, so a peer that offers snapshots and never delivers cannot keep blocks from coming.
-	blocksWait = 10 * time.Second
-	logEvery   = 5 * time.Second
+	blocksWait = pace.GiveUpAfter
 )
 
 func (r *restore) weightOf(from *source) uint64 {
@@ -92,7 +91,7 @@ func (s *Sync) endRestore(head *ledger.Head, now time.Duration) {
 			}
 		}
 		if s.restore = nil; r.gathering {
-			s.download.patience = min(2*s.download.patience+leastStuck, slowestAnswer)
+			s.download.patience = min(2*s.download.patience+pace.AbsentAfter, slowestAnswer)
 		}
 	case now >= s.mayGiveUpAt && r.loseHelpers(&s.asker):
 		if r.gathering && r.sponsor == nil {
@@ -194,7 +193,7 @@ func (s *Sync) chooseManifest() {
 			answers = append(answers, got)
 		}
 	}
-	if patience := r.progressAt + longestAnswerWait; len(answers) < len(r.helpers) && s.asker.now < patience {
+	if patience := r.progressAt + pace.AnswerWait; len(answers) < len(r.helpers) && s.asker.now < patience {
 		s.asker.wakeBy(patience)
 		return
 	}
@@ -252,7 +251,7 @@ func (s *Sync) useManifest(manifest []byte) error {
 // gather fetches chunks, and returns the state once it has them all.
 func (s *Sync) gather() (Found, error) {
 	r, d, now := s.restore, s.download, s.asker.now
-	if now >= r.loggedAt+logEvery || r.loggedAt == 0 {
+	if now >= r.loggedAt+pace.AbsentAfter || r.loggedAt == 0 {
 		r.loggedAt = now
 		s.config.Log.Info("fetching a snapshot", "height", r.height, "chunks", d.chunks.Chunks(), "left", d.chunks.Left())
 	}

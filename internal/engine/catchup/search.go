@@ -1,12 +1,13 @@
 package catchup
 
-import "time"
+import (
+	"time"
+
+	"harbor/internal/engine/pace"
+)
 
 const (
-	// A search widens every firstWidening, and ever more seldom, since it may be that nobody has the block.
-	firstWidening   = 2 * time.Second
-	longestWidening = time.Minute
-	wideningShare   = 100
+	wideningShare = 100
 )
 
 // A search is for the blocks that the node needs next, and that no credible source is giving.
@@ -25,7 +26,7 @@ func (s *search) isFor(height uint64) bool {
 func (s *Sync) seek(r request) {
 	if s.asker.probe(r) {
 		s.search.heights = append(s.search.heights, r.block.Height)
-		s.asker.wakeBy(s.asker.now + firstWidening)
+		s.asker.wakeBy(s.asker.now + pace.AnswerWait)
 	}
 }
 
@@ -37,16 +38,16 @@ func (s *Sync) WantsOtherPeers(now time.Duration) bool {
 		return false
 	}
 	if search.widensAt == 0 {
-		search.since, search.widensAt, search.logged = now, now+firstWidening, false
+		search.since, search.widensAt, search.logged = now, now+pace.AnswerWait, false
 	}
 	if now < search.widensAt {
 		return false
 	}
-	if now >= search.since+longestWidening && !search.logged {
+	if now >= search.since+slowestAnswer && !search.logged {
 		search.logged = true
 		s.config.Log.Warn("no peer has given a block that this node lacks, and it goes on trying other validators; "+
 			"--seed names a node that keeps every block", "height", search.heights[0])
 	}
-	search.widensAt = now + min(max(firstWidening, (now-search.since)/wideningShare), longestWidening)
+	search.widensAt = now + min(max(pace.AnswerWait, (now-search.since)/wideningShare), slowestAnswer)
 	return true
 }

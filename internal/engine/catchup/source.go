@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor/internal/engine/pace"
 	"harbor/internal/p2p/peer"
 )
 
@@ -37,12 +38,11 @@ type source struct {
 
 const (
 	// A source's bench time doubles with each failure in a row, from the first to the longest.
-	firstBench   = 250 * time.Millisecond
-	longestBench = 16 * time.Second
+	firstBench = leastAnswerWait / 2
 	// perSource spreads the load, and bounds what one slow source can hold up.
 	perSource = 4
 	// costOfQuestion is the distance, as a round trip, that is worth going to spare a peer one more question.
-	costOfQuestion = 100 * time.Millisecond
+	costOfQuestion = pace.LongestTrip / 4
 )
 
 func (s *source) isValidator() bool { return s.weight > 1 }
@@ -97,7 +97,7 @@ func (a *asker) nearby() time.Duration {
 }
 
 func (a *asker) bench(s *source) {
-	s.benchedAt, s.benchedUntil = a.now, a.now+min(firstBench<<min(s.failures, 10), longestBench)
+	s.benchedAt, s.benchedUntil = a.now, a.now+min(firstBench<<min(s.failures, 10), longestSilence)
 	s.failures, s.proven = s.failures+1, false
 }
 
@@ -117,7 +117,7 @@ func (a *asker) pick(suits, hasRoom func(*source) bool, compare func(a, b *sourc
 		}
 		until := s.benchedUntil
 		if allFailed {
-			until = min(until, s.benchedAt+longestAnswerWait)
+			until = min(until, s.benchedAt+pace.AnswerWait)
 		}
 		if a.now < until && (!allFailed || !s.proven) {
 			a.wakeBy(until)

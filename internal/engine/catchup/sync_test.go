@@ -13,6 +13,7 @@ import (
 	"harbor/codec"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine/outbox"
+	"harbor/internal/engine/pace"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/peer"
@@ -357,9 +358,9 @@ func TestOneSilenceBenchesASourceOnce(t *testing.T) {
 	l := newLaggard(t, newHistory(t), 100, silent)
 	askFor(&l.asker, 0, 1, 2, 3, 4)
 	l.requests = nil
-	askFor(&l.asker, longestAnswerWait, 1, 2, 3, 4)
+	askFor(&l.asker, pace.AnswerWait, 1, 2, 3, 4)
 	require.Empty(t, l.requests)
-	askFor(&l.asker, 2*longestAnswerWait, 1, 2, 3, 4)
+	askFor(&l.asker, 2*pace.AnswerWait, 1, 2, 3, 4)
 	require.Len(t, l.requests, 1, "only what is needed next is asked for twice")
 }
 

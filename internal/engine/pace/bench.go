@@ -25,7 +25,7 @@ const (
 	// One late turn is bad luck.
 	strikesAllowed = 1
 	firstBench     = 30 * time.Second
-	longestBench   = 16 * time.Minute
+	longestBench   = firstBench << 5
 )
 
 // Holds reports whether a leader is benched.

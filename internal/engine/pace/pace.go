@@ -37,7 +37,7 @@ const (
 	stepsOfBlock = 8
 
 	// AttendanceWait counts from when a block is final, and lets the commits of a distant region reach the next leader.
-	AttendanceWait = 200 * time.Millisecond
+	AttendanceWait = LongestTrip / 2
 	// LongAttendanceWait counts from when that leader's block is due, and is for a validator that is later still.
 	LongAttendanceWait = time.Second
 	// RelayLead is how long before its proposal a leader wants the relay's packets. On a busy machine
@@ -113,7 +113,7 @@ func (p *Pace) Retry() time.Duration { return min(p.Patience(), max(leastPatienc
 
 // BacklogAfter is the wait from which a pooled transaction gives way to fresh ones. One that only a skipped
 // round or two have held up keeps its place.
-func (p *Pace) BacklogAfter() time.Duration { return max(3*p.Period(), 5*time.Second) }
+func (p *Pace) BacklogAfter() time.Duration { return max(3*p.Period(), AbsentAfter) }
 
 // Gather is how long a leader waits for the transactions that a skipped round has held up. Those that miss
 // its block would wait for a whole one more.

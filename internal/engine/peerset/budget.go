@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/pace"
 )
 
 // A budget is the processor time that a peer may still cause. Every message is charged, and time and
@@ -40,8 +41,8 @@ const (
 	timeShare       = 500
 	incomePerBlock  = time.Millisecond
 	mostCredit      = 100 * time.Millisecond
-	strangersCredit = 10 * time.Millisecond
-	deepDebt        = 50 * time.Millisecond
+	strangersCredit = mostCredit / 10
+	deepDebt        = mostCredit / 2
 	// All strangers together may spend what strangerShares peers earn. While they have spent more, each
 	// earns so many times less, which a light follower does not notice, and a new link brings no credit.
 	strangerShares = 8
@@ -125,7 +126,7 @@ func (s *Set) Refund(p *Peer, cost time.Duration) {
 }
 
 // longestPause lets a link be read now and then, so that its end is noticed.
-const longestPause = 10 * time.Second
+const longestPause = pace.GiveUpAfter
 
 // ChargeWaste charges a member for work that came to nothing, which an overload makes honest ones
 // cause too. So it never takes the debt to where the member's votes would wait.

@@ -16,7 +16,7 @@ import (
 )
 
 // forwardGap is the wait before a new batch, for each that is unanswered. So slow blocks bring few messages.
-const forwardGap = 25 * time.Millisecond
+const forwardGap = pace.Moment / 4
 
 // forwarding is the newest batch that leaders were sent, and the position at which they last were.
 type forwarding struct {

@@ -17,7 +17,7 @@ import (
 
 const (
 	// delegateGap is the wait before a node asks for callers who have come since it last did.
-	delegateGap = 500 * time.Millisecond
+	delegateGap = pace.AnswerWait / 4
 	// adoptedAtOnce is how many nonces of one peer a validator holds.
 	adoptedAtOnce = 4
 )
@@ -34,9 +34,9 @@ type delegation struct {
 // proofTakes is how long a validator's own way to a proof may take, before another validator is asked.
 func (pr *Prover) proofTakes(h *height.Height) time.Duration {
 	if pr.hasCeased(h) {
-		return askAgainAfter
+		return pace.AnswerWait
 	}
-	return askAgainAfter + h.Parent.Settings.BlockInterval.Std()
+	return pace.AnswerWait + h.Parent.Settings.BlockInterval.Std()
 }
 
 // delegate asks a validator. A node does so only for its own callers, or two could keep each other asking.
@@ -52,7 +52,7 @@ func (pr *Prover) delegate(h *height.Height, alarm *pace.Alarm) {
 		if d.to, d.endsAt = pr.nextDelegate(h), 0; d.to == nil {
 			return
 		}
-	} else if !pr.hasNewCallers(d.last) && !alarm.Reached(d.last.at+askAgainAfter) {
+	} else if !pr.hasNewCallers(d.last) && !alarm.Reached(d.last.at+pace.AnswerWait) {
 		return
 	}
 	d.last, d.endsAt = pr.seal(alarm.Now), cmp.Or(d.endsAt, alarm.Now+pr.proofTakes(h))

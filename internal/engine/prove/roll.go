@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// askAgainAfter is how long peers get to answer, before a node asks anew. A later answer still counts.
-	askAgainAfter = 2 * time.Second
 	// A roll that a quorum has answered is followed by another no sooner than rollGap, and rollGapPerSeat for each
 	// seat. So a validator signs under 200 whereabouts a second, even if every other has callers without end.
 	rollGap, rollGapPerSeat = 200 * time.Millisecond, 5 * time.Millisecond
@@ -47,7 +45,7 @@ type answer struct {
 // callRoll asks every validator, once at a time.
 func (pr *Prover) callRoll(h *height.Height, alarm *pace.Alarm) {
 	if last := pr.roll; last != nil {
-		gap := askAgainAfter
+		gap := pace.AnswerWait
 		// A quorum's answers that prove nothing yet would be no better if they were asked for again at once.
 		if last.tally.isFull && (!slices.Contains(pr.batches, last) || !pr.hasCeased(h) && pr.hasNewCallers(last)) {
 			gap = rollGap + rollGapPerSeat*time.Duration(pr.Peers.Members().Len())
@@ -105,7 +103,7 @@ func (pr *Prover) judgeRoll(b *batch, h *height.Height, now time.Duration) {
 	if t == nil {
 		return
 	}
-	present := judgement{len(t.answers), head.Height, pr.hasCeased(h), now >= b.at+askAgainAfter}
+	present := judgement{len(t.answers), head.Height, pr.hasCeased(h), now >= b.at+pace.AnswerWait}
 	if present == t.judged {
 		return
 	}

@@ -40,9 +40,7 @@ type carriedCall struct {
 }
 
 const (
-	callEvery    = time.Second
 	callsAtOnce  = 4
-	callOpenFor  = 2 * time.Second
 	callsOfAPeer = 2
 	// mostCarriedCalls keeps what a carrier asks of one validator within half of its budget there.
 	mostCarriedCalls = 16
@@ -63,18 +61,18 @@ func (r *Recovery) isStillLinking(h *height.Height, now time.Duration) bool {
 			missing++
 		}
 	}
-	return missing > wire.MaxOnward && now < r.rollCall.greetedAt+max(callEvery, r.Pace.Patience())
+	return missing > wire.MaxOnward && now < r.rollCall.greetedAt+max(pace.AskEvery, r.Pace.Patience())
 }
 
 // CallRoll asks a few peers for the answers that are missing, while this validator may not sign or prepare.
 func (r *Recovery) CallRoll(h *height.Height, alarm *pace.Alarm) {
 	c, members := &r.rollCall, h.Set.Members()
 	locks := r.Seat.AwaitedLocks(h)
-	if !r.Seat.TakesPart(h) || r.Seat.MaySign(h) && len(locks) == 0 || !alarm.Reached(c.calledAt+callEvery) {
+	if !r.Seat.TakesPart(h) || r.Seat.MaySign(h) && len(locks) == 0 || !alarm.Reached(c.calledAt+pace.AskEvery) {
 		return
 	}
 	c.calledAt = alarm.Now
-	alarm.Set(alarm.Now + callEvery)
+	alarm.Set(alarm.Now + pace.AskEvery)
 	if r.isStillLinking(h, alarm.Now) {
 		return
 	}
@@ -136,7 +134,7 @@ func (r *Recovery) handOn(h *height.Height, call *carriedCall) {
 // carryCall returns nil if there is no room for the call.
 func (r *Recovery) carryCall(caller *peerset.Peer, call *wire.Call) *carriedCall {
 	c, now, own := &r.rollCall, r.Uptime(), 0
-	c.carried = slices.DeleteFunc(c.carried, func(each carriedCall) bool { return now >= each.at+callOpenFor })
+	c.carried = slices.DeleteFunc(c.carried, func(each carriedCall) bool { return now >= each.at+pace.AnswerWait })
 	for _, each := range c.carried {
 		if each.caller.Seat == caller.Seat {
 			own++

@@ -2,9 +2,9 @@ package seat
 
 import (
 	"slices"
-	"time"
 
 	"harbor/internal/engine/height"
+	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 )
 
@@ -13,8 +13,7 @@ func (s *Seat) Twin() string { return s.twin }
 
 // TwinProblem is Twin, unless the other process may be a successor that a shared signer has yet to tell of.
 func (s *Seat) TwinProblem() string {
-	const toldWithin = 5 * time.Second
-	if s.TakesShifts && s.Uptime() < s.twinSeenAt+toldWithin {
+	if s.TakesShifts && s.Uptime() < s.twinSeenAt+pace.AbsentAfter {
 		return ""
 	}
 	return s.twin

@@ -21,10 +21,8 @@ const (
 
 const (
 	// ReadMargin is how long a proof must still last, so that it does not run out between a reader's wait and its read.
-	ReadMargin   = 250 * time.Millisecond
-	vouchMargin  = 3 * time.Second
-	longestPause = time.Second
-	longestTrip  = 10 * time.Second
+	ReadMargin  = 250 * time.Millisecond
+	vouchMargin = proofLasts - pace.AnswerWait
 )
 
 // A reader waits until the node is known to be current at the uptime that it needs, even if that has since passed.
@@ -39,11 +37,11 @@ func (f *Proof) Await(need Need, now time.Duration, done func(isCurrent bool)) {
 	if f.asOf >= f.pausedAt || now > f.pausedAt+proofLasts {
 		f.pausedAt = now
 	}
-	r := reader{needs: now + ReadMargin, givesUpAt: f.pausedAt + longestPause, done: done}
+	r := reader{needs: now + ReadMargin, givesUpAt: f.pausedAt + pace.AskEvery, done: done}
 	switch need {
 	case Glance:
 	case Read:
-		r.givesUpAt = now + longestPause + 2*min(f.trip, longestTrip)
+		r.givesUpAt = now + pace.AskEvery + 2*min(f.trip, pace.GiveUpAfter)
 	case vouch:
 		r.needs = now + vouchMargin
 	}

@@ -67,14 +67,13 @@ type hearing struct {
 const AskedAtOnce = 8
 
 const (
-	askEvery    = time.Second
 	mostAskGaps = 3
 	// longestStall is how late the node itself may be with a check before its answers stop.
-	longestStall = 2 * time.Second
+	longestStall = pace.AnswerWait
 	// youngHead is the age up to which a block shows by itself that the node is in touch.
-	youngHead = 3 * time.Second
+	youngHead = proofLasts - pace.AnswerWait
 	// pollEvery is how long a validator of a stalled ledger may go unheard before it is asked.
-	pollEvery = 7 * time.Second
+	pollEvery = pace.GiveUpAfter - mostAskGaps*pace.AskEvery
 	// quickWaves is how many may follow each other without a pause.
 	quickWaves = 3
 )
@@ -165,7 +164,7 @@ func (t *Touch) Watch(height uint64, alarm *pace.Alarm) []*peerset.Peer {
 	for _, p := range t.wave {
 		p.AskedAt, p.OwesSince = alarm.Now, cmp.Or(p.OwesSince, alarm.Now)
 	}
-	t.askAt = max(alarm.Now+askEvery*time.Duration(min(t.inquiries, mostAskGaps)), t.judgeAt)
+	t.askAt = max(alarm.Now+pace.AskEvery*time.Duration(min(t.inquiries, mostAskGaps)), t.judgeAt)
 	alarm.Set(t.judgeAt)
 	return slices.Clone(t.wave)
 }
@@ -194,9 +193,9 @@ func (t *Touch) judge(height uint64, now time.Duration) {
 		if t.waves++; t.waves < quickWaves && t.answered <= t.asked/3*2 {
 			t.askAt = now
 		}
-		t.askAt = min(t.askAt, now+askEvery)
+		t.askAt = min(t.askAt, now+pace.AskEvery)
 	default:
-		if t.asked, t.answered, t.askAt = 0, 0, min(t.askAt, now+askEvery); !t.lost {
+		if t.asked, t.answered, t.askAt = 0, 0, min(t.askAt, now+pace.AskEvery); !t.lost {
 			t.lose(now)
 		}
 	}
@@ -276,7 +275,7 @@ func (t *Touch) IsSilent(seat int, now time.Duration) bool {
 }
 
 func isHeard(p *peerset.Peer, now time.Duration) bool {
-	return p.OwesSince == 0 || now-p.OwesSince <= mostAskGaps*askEvery
+	return p.OwesSince == 0 || now-p.OwesSince <= mostAskGaps*pace.AskEvery
 }
 
 // ReachesAThird reports whether a validator and those who are not silent hold over a third of the power, whatever they

@@ -200,7 +200,7 @@ func (w *Watcher) Prove(h *height.Height, alarm *pace.Alarm) {
 // Poll returns more peers to ask, when the head has stopped moving. A node that runs no round timer would
 // otherwise never learn of a block that it missed.
 func (w *Watcher) Poll(h *height.Height, alarm *pace.Alarm) (ask peerset.Audience) {
-	overdue, gap := w.askedAt, max(askEvery, w.Pace.Patience())
+	overdue, gap := w.askedAt, max(pace.AskEvery, w.Pace.Patience())
 	if w.caughtUp {
 		overdue = max(overdue, h.Due)
 	}

@@ -24,7 +24,7 @@ import (
 const (
 	// Patience is how long a block that is on its way may take, and how long a Spare holds. It is more than any round trip that
 	// a validator may have. A faulty leader can make a block seem on its way, but gains one such wait at most.
-	Patience = 2 * time.Second
+	Patience = pace.AnswerWait
 	// thinTurns is for how long a node takes its link for thin.
 	thinTurns = 128
 	// worthAsking is the bytes that a link must bring for each member that is asked to spare it. Nodes also fall behind

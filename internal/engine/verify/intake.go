@@ -63,7 +63,7 @@ const (
 	queueBytes = 3 * peerBytes
 
 	// longestWait is for more signatures to fill a batch. It counts from the oldest, so no peer can lengthen it.
-	longestWait  = 100 * time.Millisecond
+	longestWait  = pace.Moment
 	shortestWait = longestWait / 32
 )
 
