@@ -220,7 +220,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The READM
 - **Lost or restored disks:**
   [emptied-backup-forks-later-ledger](bug-emptied-backup-forks-later-ledger.md), [emptied-folders-fork-later-ledger](bug-emptied-folders-fork-later-ledger.md), [far-standby-never-recovers](bug-far-standby-never-recovers.md),
   [gap-two-lost-disks-fork](bug-gap-two-lost-disks-fork.md), [known-03-restart-behind-a-cut](bug-known-03-restart-behind-a-cut.md), [known-27-wiped-old-set-vouches](bug-known-27-wiped-old-set-vouches.md),
-  [lone-node-vote-blocks-new-disks](bug-lone-node-vote-blocks-new-disks.md), [moved-validators-never-resume-consumer](bug-moved-validators-never-resume-consumer.md), [new-disks-in-a-halt-with-votes](bug-new-disks-in-a-halt-with-votes.md),
+  [lone-node-vote-blocks-new-disks](bug-lone-node-vote-blocks-new-disks.md), [moved-validators-never-resume-consumer](bug-moved-validators-never-resume-consumer.md), [new-disks-in-a-halt-with-votes](bug-new-disks-in-a-halt-with-votes.md), [retired-under-a-lock](bug-retired-under-a-lock.md),
   [read-only-keys-keep-ledger-down](bug-read-only-keys-keep-ledger-down.md), [restart-on-one-link-races-rounds](bug-restart-on-one-link-races-rounds.md), [standby-never-recovers](bug-standby-never-recovers.md),
   [standby-wiped-in-halt](bug-standby-wiped-in-halt.md), [two-restored-backups-fork](bug-two-restored-backups-fork.md), [wiped-founder-sees-twin](bug-wiped-founder-sees-twin.md)
 - **Stale answers from a node that was cut off, frozen or slow:**

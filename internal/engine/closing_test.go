@@ -2,10 +2,12 @@ package engine_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/knownbug"
 	"harbor/internal/p2p/wire"
 )
 
@@ -50,6 +52,19 @@ func TestOnlyAValidatorThatCannotHaveCommittedALaterBlockClosesALedger(t *testin
 		}
 		require.Empty(t, closingsOf(restarted), "after a restart")
 	}
+}
+
+func TestALedgerThatRetiresUnderALockIsClosedOnceVotesGetThrough(t *testing.T) {
+	c := haltWithout(t, chain.KindCommit)
+	c.retired, c.loses = true, nil
+	c.pass(30 * time.Second)
+	closed := 0
+	for _, m := range c.members {
+		closed += len(closingsOf(m))
+	}
+	knownbug.Expect(t, "retired-under-a-lock", func(t require.TestingT) {
+		require.GreaterOrEqual(t, closed, 3, "nobody votes on a retired ledger, and S5 lets nobody close below a lock")
+	})
 }
 
 func TestAKeyWithoutASeatSignsNoClosing(t *testing.T) {

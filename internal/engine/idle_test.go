@@ -116,21 +116,39 @@ func TestAnOlderPeerIsNotToldThatAValidatorWhoHasVotedIsIdle(t *testing.T) {
 	require.False(t, recovered())
 }
 
-func TestValidatorsGetNewDisksInTurnDuringAHaltThatLeftVotes(t *testing.T) {
-	c := haltWithout(t, chain.KindSkip)
+// wipeInTurn gives three validators of four new disks, ten seconds apart. afterFirst runs once the first has started.
+func wipeInTurn(c *cluster, afterFirst func()) (recovered []func() bool) {
 	validators := slices.Clone(c.members)
-	var recovered []func() bool
 	for i, old := range validators[:3] {
 		c.isolate(old)
 		m, done := c.startWiped(keyOf(i), slices.Delete(slices.Clone(validators), i, i+1)...)
+		if i == 0 {
+			afterFirst()
+		}
 		c.pass(10 * time.Second)
 		validators[i], recovered = m, append(recovered, done)
 	}
+	return recovered
+}
+
+func TestValidatorsGetNewDisksInTurnDuringAHaltThatLeftVotes(t *testing.T) {
+	for _, lost := range []chain.Kind{chain.KindSkip, chain.KindPrepare, chain.KindCommit} {
+		c := haltWithout(t, lost)
+		for i, recovered := range wipeInTurn(c, func() { c.loses = nil }) {
+			require.True(t, recovered(), "validator %d, after every %v was lost", i, lost)
+		}
+	}
+}
+
+// For all that the fourth knows, the three have made a block final without it.
+func TestAQuorumThatLosesItsRecordsWhileNoVoteGetsThroughWaitsForAnOperator(t *testing.T) {
+	c := haltWithout(t, chain.KindSkip)
+	all := wipeInTurn(c, func() {})
 	c.loses = nil
 	c.pass(20 * time.Second)
-	knownbug.Expect(t, "new-disks-in-a-halt-with-votes", func(t require.TestingT) {
-		require.True(t, slices.ContainsFunc(recovered, func(done func() bool) bool { return done() }), "three of four are under R4, so R5 lets nobody sign")
-	})
+	for _, recovered := range all {
+		require.False(t, recovered())
+	}
 }
 
 func TestAStandbyGetsOverALossInAHaltThatLeftLocksOnceVotesArrive(t *testing.T) {
