@@ -53,6 +53,9 @@ func bodyBeforeSeals(raw []byte) int {
 	return end - int(binary.BigEndian.Uint16(raw[end:]))
 }
 
+// TxBodyOf returns the signed part of an encoded transaction, or nothing if it has no room for one.
+func TxBodyOf(raw []byte) []byte { return raw[:max(0, bodySize(raw))] }
+
 func decodeSeals(trailer []byte) (*Seals, error) {
 	seals := new(Seals)
 	if err := codec.DecodeInto(trailer[:len(trailer)-sealsLengthBytes], seals); err != nil {

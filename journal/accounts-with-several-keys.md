@@ -83,6 +83,6 @@ Once any key's own account on a ledger has a keychain, every plain payment there
 
 ## What is left
 
-- The block log packs only plain transactions. A block that holds any other is stored unpacked, and so takes more disk. Packages `blockstore` and `fields` therefore still know the plain layout.
+- Both packers find a transaction's fields with `fields.Layout`. The block log packs all kinds. Links shorten only plain ones, and send the others as they are.
 - The reads that authorize a transaction do not count toward a large state's limit on keys. The work of its signatures bounds them.
 - The simulator and the witness send only plain transactions. `harbor-lab load --signers` sends the others, but has not been run among 150 validators.

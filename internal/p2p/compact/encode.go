@@ -20,7 +20,7 @@ func Encode(txs [][]byte, finder Finder) []byte {
 		seen: make([]sighting, slotsPerTx<<bits.Len(uint(len(txs)))),
 	}
 	if e.layout.read(txs[0]) {
-		e.opening = txs[0][:e.layout.key]
+		e.opening = txs[0][:e.layout.Key.Start]
 	}
 	e.out = fields.AppendNumber(fields.AppendNumber(make([]byte, 0, len(e.plain)+32), len(e.plain)), len(txs))
 	e.out = fields.AppendBytes(e.out, e.opening)
@@ -69,17 +69,17 @@ func (e *encoder) addVerbatim(tx []byte) { e.out = fields.AppendBytes(append(e.o
 
 func (e *encoder) add(tx []byte) {
 	l := &e.layout
-	if !l.read(tx) || !bytes.Equal(tx[:l.key], e.opening) {
+	if !l.read(tx) || !bytes.Equal(tx[:l.Key.Start], e.opening) {
 		e.addVerbatim(tx)
 		return
 	}
-	if reference := e.refer(l.key, keyBytes); reference > 0 {
+	if reference := e.refer(l.Key.Start, keyBytes); reference > 0 {
 		e.out = fields.AppendNumber(e.out, reference)
 	} else {
-		e.out = append(append(e.out, newKey), tx[l.key:l.key+keyBytes]...)
+		e.out = append(append(e.out, newKey), tx[l.Key.Start:l.Key.Start+keyBytes]...)
 	}
-	e.out, e.expiry = fields.AppendPackedGuard(e.out, l.guard, e.expiry), l.guard.Expiry
-	from := l.terms
+	e.out, e.expiry = fields.AppendPackedGuard(e.out, l.Guard, e.expiry), l.Guard.Expiry
+	from := l.Terms.Start
 	for i, s := range l.stretches[:l.count] {
 		e.addStretch(tx, from, s, i == l.count-1)
 		from = s.end

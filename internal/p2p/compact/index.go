@@ -65,7 +65,7 @@ func (x *Index) read(raw []byte) {
 			continue
 		}
 		start := x.end + uint32(in.At-len(tx))
-		x.slots[slotOf(tx[l.key:], indexSlots)] = start + uint32(l.key)
+		x.slots[slotOf(tx[l.Key.Start:], indexSlots)] = start + uint32(l.Key.Start)
 		for _, s := range l.stretches[:l.count] {
 			for at := range s.addressPlaces {
 				x.slots[slotOf(tx[at:], indexSlots)] = start + uint32(at)

@@ -7,9 +7,7 @@ import (
 
 // A layout says where a transaction's fields lie, which its bytes give away without the application.
 type layout struct {
-	// key is where the sender's key starts, and terms where the replay guard ends.
-	key, terms int
-	guard      chain.Guard
+	fields.Layout
 	// stretches are the first count of these. They end where the signature starts.
 	stretches [mostStretches]stretch
 	count     int
@@ -21,38 +19,22 @@ type stretch struct {
 	isOperation bool
 }
 
-// read reports false for bytes that are not a transaction of today's format.
+// read reports false unless the bytes are a transaction with one signature after its operations.
 func (l *layout) read(tx []byte) bool {
-	if len(tx) < signatureBytes || len(tx) > chain.MaxTxBytes {
+	if len(tx) > chain.MaxTxBytes || !l.Read(tx) || len(tx)-l.End != signatureBytes {
 		return false
 	}
-	in := fields.Cursor{Data: tx[:len(tx)-signatureBytes]}
-	// The version, the ledger and the kind of key.
-	in.Number()
-	in.Number()
-	in.Number()
-	l.key = in.At
-	in.Take(keyBytes)
-	l.guard = in.Guard()
-	l.terms, l.count = in.At, 0
-	// The fee, the transaction that must come first, and the memo.
-	in.Number()
-	if in.Below(2) == 1 {
-		l.add(&in, len(chain.TxID{}), false)
+	if l.count = 0; l.After.End > l.After.Start {
+		l.add(l.After, false)
 	}
-	in.Bytes()
-	operations := in.Below(chain.MaxOperations + 1)
-	for range operations {
-		in.Bytes()
-		l.add(&in, in.Count(), true)
+	for _, operation := range l.Operations() {
+		l.add(operation.Body, true)
 	}
-	return operations > 0 && in.Done()
+	return true
 }
 
-func (l *layout) add(in *fields.Cursor, size int, isOperation bool) {
-	start := in.At
-	in.Take(size)
-	l.stretches[l.count] = stretch{start, in.At, isOperation}
+func (l *layout) add(span fields.Span, isOperation bool) {
+	l.stretches[l.count] = stretch{span.Start, span.End, isOperation}
 	l.count++
 }
 

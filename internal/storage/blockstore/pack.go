@@ -19,7 +19,7 @@ import (
 type accounts struct {
 	// Marker is 0, with which no plain list of results starts.
 	Marker uint8
-	// Senders is the keys that signed, and Others every further address that an event names.
+	// Senders is each chain.Signer's key, and Others every further address that an event names.
 	Senders []chain.PublicKey
 	Others  []chain.Address
 }
@@ -50,10 +50,13 @@ const (
 
 const commonWords = 8
 
-// txOpening returns the bytes that come before the key in each of a ledger's transactions.
+// txOpening returns the bytes that come before the signer in each of a ledger's transactions.
 func txOpening(ledger chain.LedgerID) []byte {
-	return append(codec.Append([]byte{1}, &ledger), byte(chain.SchemeEd25519))
+	return codec.Append([]byte{chain.FormatVersion}, &ledger)
 }
+
+// firstNamedSender is added to the place of a sender of chain.SchemeAccount. No block from before those has so high a place.
+const firstNamedSender = chain.MaxBlockTxs
 
 // A packer keeps its room from one block to the next.
 type packer struct {
@@ -70,6 +73,7 @@ type packer struct {
 	network chain.Hash
 	opening []byte
 	// These are of the transaction at hand. sought is the places in Others of those that its events name.
+	layout fields.Layout
 	expiry chain.Time
 	sender chain.Address
 	sought []int
@@ -98,44 +102,44 @@ func (p *packer) addOwnResult(result []byte) bool {
 
 // addTx is false for a transaction that it cannot take apart.
 func (p *packer) addTx(tx, result []byte, isFirst bool) bool {
-	signedBytes := len(tx) - signatureBytes
-	if signedBytes < len(p.opening) || !bytes.HasPrefix(tx, p.opening) {
+	l, scheme := &p.layout, len(p.opening)
+	if !l.Read(tx) || l.Key.Start != scheme+1 || !bytes.HasPrefix(tx, p.opening) {
 		return false
 	}
-	in := fields.Cursor{Data: tx[:signedBytes], At: len(p.opening)}
-	p.addSender(chain.PublicKey(in.Take(len(chain.PublicKey{}))))
-	guard := in.Guard()
-	p.out, p.expiry = fields.AppendPackedGuard(p.out, guard, p.expiry), guard.Expiry
-
+	signer, rest := chain.Signer{Scheme: chain.Scheme(tx[scheme]), Key: chain.PublicKey(l.Key.In(tx))}, tx[l.End:]
+	isPlain := signer.Scheme == chain.SchemeEd25519 && len(rest) == signatureBytes
 	id := chain.TxID(result)
 	// Execution gives every result its transaction's id. Hashing them all again would add a third to
 	// the work, and one shows that this ledger's ids are made as unpack makes them.
-	in.Require(id.Expiry() == guard.Expiry && (!isFirst || id == chain.TxIDOf(p.network, in.Data, id.Expiry())))
-	in.Require(p.addResult(result))
-
-	// The fee, the transaction that must come first, and the memo.
-	terms := in.At
-	in.Number()
-	in.Take(in.Below(2) * idBytes)
-	in.Bytes()
-	p.addWord(in.Data[terms:in.At])
-
-	operations := in.Count()
-	p.out = fields.AppendNumber(p.out, operations)
-	for range operations {
-		p.addWord(in.Bytes())
-		p.addOperationBody(in.Bytes())
+	if !isPlain && signer.Scheme != chain.SchemeAccount || id.Expiry() != l.Guard.Expiry || isFirst && id != chain.TxIDOf(p.network, chain.TxBodyOf(tx), id.Expiry()) {
+		return false
 	}
-	p.out = append(p.out, tx[signedBytes:]...)
-	return in.Done()
+	p.addSender(signer)
+	p.out, p.expiry = fields.AppendPackedGuard(p.out, l.Guard, p.expiry), l.Guard.Expiry
+	isWhole := p.addResult(result)
+	p.addWord(l.Terms.In(tx))
+	p.out = fields.AppendNumber(p.out, len(l.Operations()))
+	for _, operation := range l.Operations() {
+		p.addWord(operation.Kind.In(tx))
+		p.addOperationBody(operation.Body.In(tx))
+	}
+	if !isPlain {
+		p.out = fields.AppendNumber(p.out, len(rest))
+	}
+	p.out = append(p.out, rest...)
+	return isWhole
 }
 
-func (p *packer) addSender(key chain.PublicKey) {
-	place := placeOf(&p.senders, &p.accounts.Senders, key, binary.LittleEndian.Uint64(key[:]))
+func (p *packer) addSender(signer chain.Signer) {
+	key := signer.Key
+	place := placeOf(&p.senders, &p.accounts.Senders, key, binary.LittleEndian.Uint64(key[8:]))
 	if place == len(p.addresses) {
 		p.addresses = append(p.addresses, key.Address())
 	}
-	p.out, p.sender = fields.AppendNumber(p.out, place), p.addresses[place]
+	if p.sender = p.addresses[place]; signer.Scheme == chain.SchemeAccount {
+		p.sender, place = chain.Address(key[:]), firstNamedSender+place
+	}
+	p.out = fields.AppendNumber(p.out, place)
 }
 
 // addResult leaves out the id.

@@ -49,6 +49,12 @@ func drawTx(t *rapid.T) []byte {
 			Kind: someWords.Draw(t, "kind"), Body: slices.Concat(someBytes.Draw(t, "before"), named, someBytes.Draw(t, "after")),
 		})
 	}
+	if rapid.Bool().Draw(t, "names its sender") {
+		body.Payer, body.Proposal = rapid.Ptr(rapid.Just(chain.Address{6}), true).Draw(t, "payer"), rapid.Uint64Max(2).Draw(t, "proposal")
+		tx, err := chain.NewTx(testDomain.Network, chain.AccountSigner(chain.Address{4}), body)
+		require.NoError(t, err)
+		return tx.Raw
+	}
 	return append(codec.Encode(&body), rapid.SliceOfN(rapid.Byte(), 64, 64).Draw(t, "signature")...)
 }
 
@@ -87,6 +93,13 @@ func TestEveryValidBlockUnpacksToTheSameBytes(t *testing.T) {
 		got, err := unpack(&r.Header, named, packed)
 		require.NoError(t, err, layoutsDiffer)
 		require.Equal(t, contents{r.Body, r.Results}, got, layoutsDiffer)
+		for _, encoded := range r.Results {
+			result, err := codec.Decode[chain.Result](encoded)
+			require.NoError(t, err)
+			for _, event := range result.Events {
+				require.True(t, event.From.IsZero() || named.mayName(event.From))
+			}
+		}
 	})
 }
 
@@ -106,7 +119,7 @@ func TestAMalformedBlockIsLeftPlainOrUnpacksToTheSameBytes(t *testing.T) {
 			r.Results[i] = spoil(t, r.Results[i], idBytes)
 		} else {
 			body.Txs[i] = spoil(t, body.Txs[i], 0)
-			id := chain.TxIDOf(testDomain.Network, body.Txs[i][:len(body.Txs[i])-signatureBytes], chain.TxID(r.Results[i]).Expiry())
+			id := chain.TxIDOf(testDomain.Network, chain.TxBodyOf(body.Txs[i]), chain.TxID(r.Results[i]).Expiry())
 			copy(r.Results[i], id[:])
 		}
 		r.Body = body.Encode()

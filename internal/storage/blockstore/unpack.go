@@ -63,10 +63,9 @@ func unpack(header *chain.Header, named *accounts, packed []byte, pieces ...[]by
 // nextTx leaves a transaction in tx, and returns its result.
 func (u *unpacker) nextTx() (result []byte) {
 	in := &u.in
-	sender := in.Below(len(u.addresses))
-	u.sender = u.addresses[sender]
+	signer := u.nextSender()
 	guard := in.PackedGuard(u.expiry)
-	tx := append(append(u.tx[:0], u.opening...), u.accounts.Senders[sender][:]...)
+	tx := append(append(append(u.tx[:0], u.opening...), byte(signer.Scheme)), signer.Key[:]...)
 	tx, u.expiry = fields.AppendGuard(tx, guard), guard.Expiry
 
 	result = u.nextResult()
@@ -77,11 +76,27 @@ func (u *unpacker) nextTx() (result []byte) {
 	for range operations {
 		tx = u.appendOperationBody(fields.AppendBytes(tx, u.nextWord()))
 	}
-	id := chain.TxIDOf(u.network, tx, u.expiry)
+	if signer.Scheme == chain.SchemeAccount {
+		u.tx = append(tx, in.Bytes()...)
+	} else {
+		u.tx = append(tx, in.Take(signatureBytes)...)
+	}
+	id := chain.TxIDOf(u.network, chain.TxBodyOf(u.tx), u.expiry)
 	copy(result, id[:])
-	tx = append(tx, in.Take(signatureBytes)...)
-	u.tx = tx
 	return result
+}
+
+func (u *unpacker) nextSender() chain.Signer {
+	number := u.in.Below(2 * firstNamedSender)
+	place := number % firstNamedSender
+	if u.in.Require(place < len(u.addresses)); u.in.Failed() {
+		return chain.Signer{}
+	}
+	signer := chain.Signer{Scheme: chain.SchemeEd25519, Key: u.accounts.Senders[place]}
+	if u.sender = u.addresses[place]; number >= firstNamedSender {
+		u.sender, signer.Scheme = chain.Address(signer.Key[:]), chain.SchemeAccount
+	}
+	return signer
 }
 
 // nextResult returns a result whose id is still zero.
@@ -137,6 +152,7 @@ func (u *unpacker) nextWord() []byte {
 
 // mayName reports whether an event of the block could name an account.
 func (a *accounts) mayName(account chain.Address) bool {
+	named := chain.AccountSigner(account).Key
 	return slices.Contains(a.Others, account) ||
-		slices.ContainsFunc(a.Senders, func(key chain.PublicKey) bool { return key.Address() == account })
+		slices.ContainsFunc(a.Senders, func(key chain.PublicKey) bool { return key == named || key.Address() == account })
 }
