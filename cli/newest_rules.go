@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"harbor/apps/payments"
 	"harbor/chain"
+	"harbor/client"
 )
 
 // checkRulesHave refuses a feature of ProvenRules, named in the plural, if a ledger is not yet on those.
@@ -13,6 +15,15 @@ func (p *program) checkRulesHave(ctx context.Context, name, feature string) erro
 	if err != nil {
 		return err
 	}
+	return checkRulesOf(ctx, ledger, feature)
+}
+
+func needsNewestRules(operation chain.Operation) bool {
+	common := payments.Application.Operation(operation.Kind)
+	return common != nil && common.FirstRules() == chain.ProvenRules
+}
+
+func checkRulesOf(ctx context.Context, ledger *client.Ledger, feature string) error {
 	status, err := ledger.Status(ctx)
 	if err == nil && status.Rules < chain.ProvenRules {
 		err = fmt.Errorf("%s need version %d of Harbor's rules, and %s is on %d; it moves once a quorum of its validators has upgraded",

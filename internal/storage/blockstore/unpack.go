@@ -76,11 +76,12 @@ func (u *unpacker) nextTx() (result []byte) {
 	for range operations {
 		tx = u.appendOperationBody(fields.AppendBytes(tx, u.nextWord()))
 	}
+	rest := signatureBytes
 	if signer.Scheme == chain.SchemeAccount {
-		u.tx = append(tx, in.Bytes()...)
-	} else {
-		u.tx = append(tx, in.Take(signatureBytes)...)
+		rest = in.Count()
 	}
+	tx = append(tx, in.Take(rest)...)
+	u.tx = tx
 	id := chain.TxIDOf(u.network, chain.TxBodyOf(u.tx), u.expiry)
 	copy(result, id[:])
 	return result
