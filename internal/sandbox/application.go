@@ -10,7 +10,7 @@ import (
 
 // Observed returns the module as a further application, which tells observe of each call, on the caller's goroutine.
 func (m *Module) Observed(observe func(Usage)) *app.Application {
-	a, r := &app.Application{Name: m.manifest.Name, Version: m.manifest.Version, Module: m.Hash}, &runner{m.program, observe}
+	a, r := &app.Application{Name: m.manifest.Name, Version: m.manifest.Version, Module: m.Hash}, &runner{program: m.program, observe: observe}
 	for index, marks := range m.manifest.Operations {
 		a.Operations = append(a.Operations, newOperation(r, uint32(index), marks))
 	}

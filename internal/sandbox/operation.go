@@ -66,14 +66,14 @@ func (o *operation) Decode(body []byte) (app.Step, error) {
 type step struct {
 	operation *operation
 	body      []byte
-	checked   checked
-	work      uint64
+	checked   *checked
 }
 
 // checked is what the check of an operation has reported.
 type checked struct {
 	isValid  bool
 	rules    uint32
+	work     uint64
 	accounts []chain.Address
 	// keys has each hinted key after its length.
 	keys  []byte
@@ -84,21 +84,33 @@ type checked struct {
 // nothing but the operation's body, its price is the same wherever and whenever it runs.
 var anySender = chain.ReservedAddress("the sender in a hint")
 
-func (s *step) Decode(body []byte) error {
-	s.body, s.checked = body, checked{accounts: s.checked.accounts[:0], keys: s.checked.keys[:0]}
-	call := newSession(nil, nil)
-	defer call.end()
-	call.checked, call.request.Header.Sender = &s.checked, anySender
-	work, err := call.run(&s.operation.check, body)
-	// A faulty hint costs its fuel, and fails nothing.
-	if s.work = work; s.checked.isValid {
+func (s *step) Decode(body []byte) (err error) {
+	check := &s.operation.check
+	if s.body, s.checked = body, check.recent.find(check.index, body); s.checked != nil {
 		return nil
 	}
-	if err == nil {
-		return app.ErrFailed.Because("the module did not check the operation")
+	if s.checked, err = runCheck(check, body); err == nil {
+		check.recent.keep(check.index, body, s.checked)
 	}
 	return err
 }
+
+func runCheck(check *part, body []byte) (*checked, error) {
+	call := newSession(nil, nil)
+	defer call.end()
+	call.checked, call.request.Header.Sender = new(checked), anySender
+	work, err := call.run(check, body)
+	// A faulty hint costs its fuel, and fails nothing.
+	if call.checked.work = work; call.checked.isValid {
+		return call.checked, nil
+	}
+	if err == nil {
+		err = app.ErrFailed.Because("the module did not check the operation")
+	}
+	return nil, err
+}
+
+func (c *checked) hintBytes() int { return cap(c.keys) + cap(c.accounts)*len(chain.Address{}) }
 
 func (c *checked) note(call abi.Call, argument []byte) {
 	switch {
@@ -131,7 +143,7 @@ func (s *step) Hint(h *app.Hints) {
 func (s *step) Apply(c *app.Context) error { return s.operation.apply.change(c, s.body) }
 func (s *step) FirstRules() uint32         { return max(s.checked.rules, s.operation.marks.Rules) }
 func (s *step) IsVital() bool              { return s.operation.marks.IsVital }
-func (s *step) DecodingWork() uint64       { return s.work }
+func (s *step) DecodingWork() uint64       { return s.checked.work }
 
 // CheckUnder has nothing to add, since modules are newer than all rules that check less.
 func (*step) CheckUnder(uint32) error { return nil }

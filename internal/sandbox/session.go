@@ -22,6 +22,7 @@ const queryFuelPerWork = 4 * FuelPerWork
 type runner struct {
 	program *vm.Program
 	observe func(Usage)
+	recent  recentChecks
 }
 
 // A part is one piece of a module's code, such as the handler of an operation.
