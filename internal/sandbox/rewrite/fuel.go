@@ -2,13 +2,16 @@ package rewrite
 
 import "harbor/internal/sandbox/wasm"
 
-// A unit of fuel is a nanosecond at worst, and ordinary code uses several in that time. Most instructions cost one.
+// A unit of fuel is under a nanosecond at worst, and ordinary code uses several in that time. Most instructions cost one.
 const (
-	callFuel, localsPerFuel = 24, 8
-	// loadFuel pays for a load that misses the nearest cache, and jumpFuel for a jump to a place that was not predicted.
-	loadFuel, jumpFuel, branchFuel = 10, 24, 2
+	callFuel, localsPerFuel = 64, 8
+	// A load pays missFuel more unless it shares its address with an earlier one. Only such loads can form a chain,
+	// in which each waits for a cache that the last has missed.
+	loadFuel, missFuel = 3, 25
+	// jumpFuel pays for a jump to a place that was not predicted.
+	jumpFuel, branchFuel = 32, 4
 	// slowFuel is the price of a division, or of arithmetic on floats. Their roots, quotients and conversions cost slowestFuel.
-	slowFuel, slowestFuel = 8, 16
+	slowFuel, slowestFuel = 16, 32
 	// Copying or filling memory costs bulkFuel, and its length >> bulkShift.
 	bulkFuel, bulkShift = 24, 2
 )

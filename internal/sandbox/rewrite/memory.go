@@ -26,7 +26,9 @@ func (f *function) access(op byte) {
 	wasm.Need(alignment <= 3, "an access names another memory")
 	if op < wasm.I32Store {
 		f.out = f.out.Tee(s.to).Op(op, 0).U32(offset + Base)
-		f.popAddress(offset, &f.read, markRead)
+		if isShared := f.popAddress(offset, &f.read, markRead); !isShared {
+			f.charge(missFuel)
+		}
 		f.push(t)
 		return
 	}
@@ -37,16 +39,19 @@ func (f *function) access(op byte) {
 
 // popAddress marks the address of the access that was just written. One with a small offset marks its base instead,
 // so the fields of a struct or of a stack frame share one mark.
-func (f *function) popAddress(offset uint32, marked *[]int, marking wasm.Code) {
+func (f *function) popAddress(offset uint32, marked *[]int, marking wasm.Code) (isShared bool) {
 	origin := f.top().origin
 	switch f.pop(wasm.I32); {
 	case offset > Overhang-8:
 		f.out = f.out.Get(f.spare.to).I32(int32(offset)).Op(wasm.I32Add).Op(marking...)
-	case !slices.Contains(*marked, origin):
+	case slices.Contains(*marked, origin):
+		return true
+	default:
 		if f.out = f.out.Get(f.spare.to).Op(marking...); origin != 0 && len(*marked) < maxLocals {
 			*marked = append(*marked, origin)
 		}
 	}
+	return false
 }
 
 // addresses follows which values have been marked as addresses, since paths last met.

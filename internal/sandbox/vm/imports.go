@@ -13,7 +13,7 @@ import (
 )
 
 // Calling an import costs importFuel, and one more for each bytesPerFuel that go either way.
-const importFuel, bytesPerFuel = 300, 4
+const importFuel, bytesPerFuel = 600, 4
 
 // An imported function finds its arguments in stack, and leaves its result at the start of it.
 type imported struct {
