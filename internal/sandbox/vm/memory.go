@@ -30,16 +30,6 @@ func (m *mapping) Free() {
 	_, m.bytes = unix.Munmap(m.bytes), nil
 }
 
-// copyUsedPages copies into a new mapping, and leaves untouched the pages that stay zero.
-func copyUsedPages(to, from []byte) {
-	var zeros [4096]byte
-	for at := 0; at < len(from); at += len(zeros) {
-		if page := from[at:min(at+len(zeros), len(from))]; !bytes.Equal(page, zeros[:len(page)]) {
-			copy(to[at:], page)
-		}
-	}
-}
-
 // readable returns some of the guest's memory, by the arguments of an import.
 func (i *instance) readable(at, size uint64) []byte {
 	// The upper half of an i32 is undefined.
@@ -65,7 +55,7 @@ func (i *instance) reset() {
 	for index, variable := range i.variables {
 		variable.Set(i.image.variables[index])
 	}
-	for card, image := 0, i.image.memory; ; {
+	for card, image := 0, i.image.memory.bytes; ; {
 		clean := bytes.IndexByte(i.cards[card:], 1)
 		if clean < 0 {
 			return

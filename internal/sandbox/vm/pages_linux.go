@@ -21,3 +21,9 @@ func useHugePages() {
 		}
 	}
 }
+
+// newImageFile returns an empty file that has no name, and so needs no folder that a confined node may write.
+func newImageFile() (*os.File, error) {
+	descriptor, err := unix.MemfdCreate("module", unix.MFD_CLOEXEC)
+	return os.NewFile(uintptr(descriptor), "module"), os.NewSyscallError("memfd_create", err)
+}

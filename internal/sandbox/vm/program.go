@@ -57,14 +57,7 @@ type Program struct {
 type engine struct {
 	runtime    wazero.Runtime
 	cache      wazero.CompilationCache
-	imageSpace *mapping
-}
-
-type image struct {
-	// memory leaves out the zeros at the end.
-	memory    []byte
-	variables []uint64
-	inbox     uint32
+	imageSpace *imageMemory
 }
 
 // Start rewrites and compiles a module, and runs its main function. If the module is at fault, the error is a wasm.Refusal.
@@ -123,7 +116,7 @@ func (p *Program) takeImage(data []byte) error {
 	if err != nil {
 		return err
 	}
-	copyUsedPages(first.memory, data)
+	copy(first.memory, data)
 	first.isStarting = true
 	first.prepare(startFuel)
 	if _, err = first.guest.ExportedFunction(startExport).Call(first); first.isStarting {
@@ -137,17 +130,15 @@ func (p *Program) takeImage(data []byte) error {
 		return wasm.Refusal("its main function does not reach cli.Main: " + err.Error())
 	}
 	written := (bytes.LastIndexByte(first.cards, 1)+1)<<rewrite.CardShift + rewrite.Overhang
-	if p.imageSpace, err = mapMemory(); err != nil {
+	p.imageSpace = new(imageMemory)
+	p.image.memory = p.imageSpace
+	if err := p.imageSpace.take(first.memory, max(written, len(data))); err != nil {
 		return err
 	}
-	p.image.memory = p.imageSpace.bytes[:min(max(written, len(data)), rewrite.MemoryBytes)]
-	copyUsedPages(p.image.memory, first.memory[:len(p.image.memory)])
 	for _, variable := range first.variables {
 		p.image.variables = append(p.image.variables, variable.Get())
 	}
-	clear(first.marks)
-	p.release(first)
-	return nil
+	return first.guest.Close(first)
 }
 
 func (p *Program) take() *instance {
@@ -160,10 +151,12 @@ func (p *Program) take() *instance {
 	}
 	p.mutex.Unlock()
 	i, err := p.instantiate()
+	if err == nil {
+		err = p.imageSpace.cover(i.memory)
+	}
 	if err != nil {
 		p.raise(fault{err})
 	}
-	copyUsedPages(i.memory, p.image.memory)
 	i.reset()
 	return i
 }
@@ -193,7 +186,7 @@ func (e engine) close() (err error) {
 		err = e.runtime.Close(context.Background())
 	}
 	if e.imageSpace != nil {
-		e.imageSpace.Free()
+		e.imageSpace.close()
 	}
 	if e.cache != nil {
 		err = errors.Join(err, e.cache.Close(context.Background()))

@@ -111,8 +111,8 @@ func TestATrapIsTheSameOnBothEnginesAndLeavesNothingBehind(t *testing.T) {
 			left[engine], err = p.Run(&Request{Fuel: someFuel, Input: []byte("input")})
 			require.ErrorAs(t, err, new(*Trap))
 			require.ErrorContains(t, err, test.reason)
-			image, rest := p.idle[0].memory[:len(p.image.memory)], p.idle[0].memory[len(p.image.memory):]
-			require.True(t, bytes.Equal(p.image.memory, image) && bytes.Count(rest, []byte{0}) == len(rest), test.reason)
+			image, rest := p.idle[0].memory[:len(p.image.memory.bytes)], p.idle[0].memory[len(p.image.memory.bytes):]
+			require.True(t, bytes.Equal(p.image.memory.bytes, image) && bytes.Count(rest, []byte{0}) == len(rest), test.reason)
 			require.Zero(t, p.idle[0].variables[0].Get())
 		}
 		require.Equal(t, left[0], left[1], test.reason)
