@@ -126,5 +126,5 @@ func TestRandomFunctionsKeepTheirMeaningAndEndAlikeOnEveryEngine(t *testing.T) {
 			}
 		})
 	}
-	require.Equal(t, "da87daa1ec1887e5", fmt.Sprintf("%.8x", digest.Sum(nil)), "results and fuel are Harbor's rules, on every processor and in every release")
+	require.Equal(t, "1a463e6f469f26f1", fmt.Sprintf("%.8x", digest.Sum(nil)), "results and fuel are Harbor's rules, on every processor and in every release")
 }

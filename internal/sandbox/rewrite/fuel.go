@@ -4,7 +4,7 @@ import "harbor/internal/sandbox/wasm"
 
 // A unit of fuel is under a nanosecond at worst, and ordinary code uses several in that time. Most instructions cost one.
 const (
-	callFuel, localsPerFuel = 64, 8
+	callFuel, localsPerFuel = 100, 8
 	// A load pays missFuel more unless it shares its address with an earlier one. Only such loads can form a chain,
 	// in which each waits for a cache that the last has missed.
 	loadFuel, missFuel = 3, 25
@@ -22,8 +22,10 @@ func fuelOf(op byte) int64 {
 		return 0
 	case op >= wasm.I32Load && op < wasm.I32Store:
 		return loadFuel
-	case op == wasm.BrTable, op == wasm.CallIndirect:
+	case op == wasm.BrTable:
 		return jumpFuel
+	case op == wasm.CallIndirect:
+		return jumpFuel + missFuel
 	case op == wasm.If, op == wasm.Br, op == wasm.BrIf:
 		return branchFuel
 	case op == wasm.F32Sqrt, op == wasm.F32Div, op == wasm.F64Sqrt, op == wasm.F64Div,

@@ -124,6 +124,11 @@ var slowest = []struct {
 	{"host calls", func() []byte { return crafted(nil, repeating(8, show(0, 0))) }},
 	{"chase in 16 KiB", func() []byte { return chase(1<<8, 64) }},
 	{"chase in 256 KiB", func() []byte { return chase(1<<12, 64) }},
+	{"chase by shared loads", func() []byte {
+		// The second load at an address is cheap, and may be for another line of cache than the first.
+		step := code{}.Get(0).I32(heap).Op(wasm.I32Add).Tee(0).Op(wasm.I32Load, 0, 64, wasm.Drop).Get(0).Op(wasm.I32Load, 0, 0).Set(0)
+		return crafted(chains(1, 1<<12, 64), repeating(100, step))
+	}},
 	{"chase in 512 KiB", func() []byte { return chase(1<<13, 64) }},
 	{"chase in 1 MiB", func() []byte { return chase(1<<14, 64) }},
 	{"chase in 8 MiB", func() []byte { return chase(1<<17, 64) }},
@@ -218,7 +223,7 @@ func TestACallThatOutgrowsTheCachesIsStoppedEarly(t *testing.T) {
 }
 
 func TestThePricesOfAFootprintAndOfACallOfTheHostAreHarborsRules(t *testing.T) {
-	for steps, price := range map[int]int64{10: 16_262, 900: 5_521_662} {
+	for steps, price := range map[int]int64{10: 16_818, 900: 5_538_238} {
 		for _, interpret := range []bool{false, true} {
 			p, err := Start(crafted(chains(1, 1024, 512), follow(steps).Op(show(0, 100)...)), Options{Interpret: interpret})
 			require.NoError(t, err)

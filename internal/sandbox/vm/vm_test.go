@@ -87,7 +87,7 @@ func TestATrapIsTheSameOnBothEnginesAndLeavesNothingBehind(t *testing.T) {
 	}
 	recurse := func() code { return code{}.I32(0).I32(0).I32(0).Call(selfIndex) }
 	// Each frame of this one keeps 20,000 values across its call.
-	wide := code(bytes.Repeat(code{}.I32(0).Op(wasm.I64Load, 0, 0), 20_000)).Op(recurse()...).Op(bytes.Repeat([]byte{wasm.I64Add}, 19_999)...).SetGlobal(0)
+	wide := code(bytes.Repeat(code{}.Get(0).Op(wasm.I64Load, 0, 0), 20_000)).Op(recurse()...).Op(bytes.Repeat([]byte{wasm.I64Add}, 19_999)...).SetGlobal(0)
 	everyCard := code{wasm.Loop, wasm.NoResult}.Get(0).I32(1).Op(wasm.I32Store8, 0, 0).
 		I32(rewrite.MemoryBytes).Get(0).I32(1024).Op(wasm.I32Add).Tee(0).Op(wasm.I32GtU, wasm.BrIf, 0, wasm.End)
 	for _, test := range []struct {
