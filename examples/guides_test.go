@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -55,6 +56,15 @@ func TestTheBuildersGuideLaunchesALedgerFromOutsideTheRepository(t *testing.T) {
 	require.Regexp(t, `(?s)harbor app show.*\nbid +\{"lot": string, "amount": uint64\}\n`, output)
 	require.NotContains(t, output, "one node's word")
 	require.Contains(t, output, "is the source of the module of bazaar (id 1): version 2")
+}
+
+func TestTheBuildersGuideLaunchesANativeProgram(t *testing.T) {
+	const guide = "../docs/building.md"
+	commands := slices.Concat(excerpts(t, guide, "(?m)^((?:cp -r|cd|go mod|export) .*)$"), excerpts(t, guide, `(?m)^    (.*go build -o auction .*|\./auction .*)$`), []string{
+		`./auction tx call open '{"lot": "vase", "lasts": "1h"}' --ledger bazaar --from alice`,
+		`./auction query lot '"vase"' --ledger bazaar --json`,
+	})
+	require.Regexp(t, `"verified": *true`, follow(t, commands, "auction/home"))
 }
 
 func TestTheExamplePassesItsTestWhereItStands(t *testing.T) {

@@ -109,8 +109,15 @@ func TestATransactionPaysForEveryCheckAndHintThoughItsFirstOperationFails(t *tes
 
 	n, l := found(t, compiled(t).Application)
 	few, many := l.Send("alice", slices.Repeat([]chain.Operation{slip("loop-in-hint")}, 4)...), l.Send("alice", slices.Repeat([]chain.Operation{slip("loop-in-hint")}, 5)...)
+	// This operation fits a transaction by itself, but not beside the fuel of three such hints.
+	dear := sampler.Slip.With(sampler.Mistake{Name: "raw", Call: abi.Spend, A: abi.Bytes(&abi.Order{Amount: app.TxWork - 3*CheckWork})})
+	alone, beside := l.Send("alice", slip("global"), slip("global"), slip("global"), dear), l.Send("alice", slip("loop-in-hint"), slip("loop-in-hint"), slip("loop-in-hint"), dear)
 	n.Step()
-	require.NotZero(t, few.Height)
+	for sent, failure := range map[*ledgertest.Sent]string{few: succeeds, alone: succeeds, beside: overruns} {
+		require.NotZero(t, sent.Height)
+		require.Equal(t, failure, sent.Failure)
+		require.Equal(t, chain.EventFee, sent.Events[0].Kind)
+	}
 	require.Zero(t, many.Height, "checks that take over half of a transaction's work keep it out")
 
 	step, err := compiled(t).Application.Operation("slip").Decode(slip("loop-in-spending").Body)
