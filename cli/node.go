@@ -24,17 +24,18 @@ import (
 	"harbor/light"
 )
 
-// nodeFlags are those of `node run`. All but the ledger are for a follower.
+// nodeFlags are those of `node run`. Only the ledger and unconfined are also for a validator.
 type nodeFlags struct {
 	ledger, api string
 	seeds       []string
 	keepBlocks  uint64
 	index       bool
+	unconfined  bool
 }
 
 func (p *program) nodeCommand() *cobra.Command {
 	var flags nodeFlags
-	var supervised bool
+	var supervised, isConfined bool
 	run := &cobra.Command{
 		Use:   "run",
 		Short: "Run one node: a follower, or a validator's",
@@ -52,6 +53,9 @@ with its signer in the same process, no relay and no restarts. Prefer ` + "`harb
 			if supervised {
 				return site.ServeSupervised()
 			}
+			if isConfined {
+				return site.ServeConfinedFollower()
+			}
 			return p.runNode(command.Context(), site, flags)
 		},
 	}
@@ -60,6 +64,9 @@ with its signer in the same process, no relay and no restarts. Prefer ` + "`harb
 	run.Flags().StringArrayVar(&flags.seeds, "seed", nil, "a validator's `host:port` for a follower to try too (repeatable)")
 	run.Flags().Uint64Var(&flags.keepBlocks, "keep-blocks", 0, "how many of the newest blocks a follower keeps (default all)")
 	run.Flags().BoolVar(&flags.index, "index", false, "have a follower keep an index of accounts, for harbor history; it keeps every block")
+	run.Flags().BoolVar(&flags.unconfined, "unconfined", false, "let a builder's module run with only its sandbox between it and this home's keys")
+	run.Flags().BoolVar(&isConfined, supervisor.ConfinedFlag, false, "follow for the parent process")
+	run.Flags().Lookup(supervisor.ConfinedFlag).Hidden = true
 	run.MarkFlagsMutuallyExclusive("index", "keep-blocks")
 	console.Require(run, "ledger")
 	supervisedFlag(run, &supervised)
@@ -81,6 +88,26 @@ func (p *program) runNode(ctx context.Context, site supervisor.Site, flags nodeF
 	if err != nil {
 		return err
 	}
+	if own, err := supervisor.LoadConfig(site.Home); !flags.unconfined && (err != nil || !own.Unconfined) {
+		supervisor.RefuseModules(&config)
+	}
+	announce := sync.OnceValue(func() error {
+		url := "http://" + config.APIListen
+		return p.Printf(map[string]any{"ledger": genesis.Name, "pid": os.Getpid(), "api": url, "dir": config.Dir},
+			"The node of %s is running, with its API at %s and its data in %s.", genesis.Name, url, config.Dir)
+	})
+	if err := runNodeHere(ctx, site, config, announce); !errors.Is(err, node.ErrNotConfined) {
+		return err
+	}
+	if config.Validator != "" {
+		return fmt.Errorf("%s runs a builder's module, and this process holds the signing keys; use `harbor validator run`, or pass --unconfined", genesis.Name)
+	}
+	defer keepProfileRenewed(ctx, site, nil)()
+	return site.FollowConfined(ctx, config, announce)
+}
+
+func runNodeHere(ctx context.Context, site supervisor.Site, config node.Config, announce func() error) error {
+	genesis := config.Genesis
 	running, err := site.Start(config)
 	if errors.Is(err, upkeep.ErrFirstState) {
 		site.Log.Warn("fetching the first state again", "cause", err)
@@ -92,32 +119,35 @@ func (p *program) runNode(ctx context.Context, site supervisor.Site, flags nodeF
 	if err != nil {
 		return err
 	}
-	url := "http://" + config.APIListen
-	err = p.Printf(map[string]any{"ledger": genesis.Name, "pid": os.Getpid(), "api": url, "dir": config.Dir},
-		"The node of %s is running, with its API at %s and its data in %s.", genesis.Name, url, config.Dir)
-	if err != nil {
+	if err := announce(); err != nil {
 		return cmp.Or(err, running.Close())
 	}
 	var own *network.OwnNode
 	if genesis.Ledger == chain.ProviderID {
 		own = &network.OwnNode{
-			URL:          url,
+			URL:          "http://" + config.APIListen,
 			Checkpoint:   func() (light.Checkpoint, error) { return supervisor.CheckpointOf(running) },
 			CheckHistory: running.CheckHistory,
 		}
 	}
-	ctx, stop := context.WithCancel(ctx)
-	var renewing sync.WaitGroup
-	defer renewing.Wait()
-	defer stop()
-	renewing.Go(func() {
-		network.KeepRenewed(ctx, p.Home, own, func(err error) { site.Log.Warn("the profile could not be renewed", "cause", err) })
-	})
+	defer keepProfileRenewed(ctx, site, own)()
 	select {
 	case <-ctx.Done():
 		return running.Close()
 	case <-running.Done():
 		return cmp.Or(running.Err(), running.Close())
+	}
+}
+
+func keepProfileRenewed(ctx context.Context, site supervisor.Site, own *network.OwnNode) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var renewing sync.WaitGroup
+	renewing.Go(func() {
+		network.KeepRenewed(ctx, site.Home, own, func(err error) { site.Log.Warn("the profile could not be renewed", "cause", err) })
+	})
+	return func() {
+		cancel()
+		renewing.Wait()
 	}
 }
 

@@ -6,6 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,18 +45,43 @@ func (sh shell) total(ledger string) any {
 	return answer["answer"]
 }
 
-// awaitTotal waits until one node proves a total.
-func (sh shell) awaitTotal(url, ledger string, want float64) {
-	sh.await("the node at "+url+" has the total", func() bool {
-		out, _, err := sh.try("--json query total --ledger " + ledger + " --node " + url)
-		return err == nil && sh.parse(out)["answer"] == want
+// requireTotalAt has one node prove a total, once it has all that this home has seen. It waits with a command that does
+// not start the module, which would take seconds of processor time in each try.
+func (sh shell) requireTotalAt(url, ledger string, want float64) {
+	sh.Helper()
+	seen := sh.json("balance bob --ledger " + ledger)["height"].(float64)
+	sh.await("the node at "+url+" has caught up", func() bool {
+		out, _, err := sh.try("--json balance bob --ledger " + ledger + " --node " + url)
+		return err == nil && sh.parse(out)["height"].(float64) >= seen
+	})
+	require.EqualValues(sh, want, sh.total(ledger+" --node "+url))
+}
+
+func (sh shell) awaitVersion(ledger string, version uint32) {
+	sh.Helper()
+	for _, validator := range []string{"v0", "v1", "v2"} {
+		sh.await(ledger+" has its new version", func() bool {
+			status, err := devnet.Control(sh.home, validator).Status(sh.Context())
+			return err == nil && slices.ContainsFunc(status.Nodes, func(node supervisor.Node) bool {
+				return node.Ledger == ledger && node.Report != nil && node.Report.Version == version
+			})
+		})
+	}
+	sh.await(ledger+" shows its new version", func() bool {
+		out, _, err := sh.try("--json app show --ledger " + ledger)
+		return err == nil && sh.parse(out)["version"] == float64(version)
 	})
 }
 
-func (sh shell) awaitVersion(ledger string, version float64) {
-	sh.await(ledger+" has its new version", func() bool {
-		out, _, err := sh.try("--json app show --ledger " + ledger)
-		return err == nil && sh.parse(out)["version"] == version
+// crashSupervisor returns once the devnet has started another.
+func (sh shell) crashSupervisor(validator string) {
+	control := devnet.Control(sh.home, validator)
+	before, err := control.Status(sh.Context())
+	require.NoError(sh, err)
+	require.NoError(sh, syscall.Kill(before.PID, syscall.SIGKILL))
+	sh.await(validator+" has a new supervisor", func() bool {
+		after, err := control.Status(sh.Context())
+		return err == nil && after.PID != before.PID
 	})
 }
 
@@ -68,23 +96,34 @@ func (sh shell) nodeOf(validator, ledger string) supervisor.Node {
 	return supervisor.Node{}
 }
 
-// awaitConfined goes by the limit on memory, which is the part of confinement that shows from outside.
-func (sh shell) awaitConfined(validator, ledger string) {
-	sh.await("the node of "+ledger+" is confined", func() bool {
-		limits, _ := os.ReadFile(fmt.Sprintf("/proc/%d/limits", sh.nodeOf(validator, ledger).PID))
-		return confine.Check() != nil || regexp.MustCompile(`Max data size +4294967296`).Match(limits)
+// isConfined goes by the limit on memory, which is the part of confinement that shows from outside.
+func isConfined[ID int | string](process ID) bool {
+	limits, _ := os.ReadFile(fmt.Sprintf("/proc/%v/limits", process))
+	return regexp.MustCompile(`Max data size +4294967296`).Match(limits)
+}
+
+func hasConfinedChild(parent int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parent))
+	return slices.ContainsFunc(threads, func(path string) bool {
+		children, _ := os.ReadFile(path)
+		return slices.ContainsFunc(strings.Fields(string(children)), isConfined)
 	})
 }
 
-// startFollower returns the URL of a follower that runs every block of a ledger.
+func (sh shell) awaitConfined(validator, ledger string) {
+	sh.await("the node of "+ledger+" is confined", func() bool { return confine.Check() != nil || isConfined(sh.nodeOf(validator, ledger).PID) })
+}
+
+// startFollower returns the URL of a follower that runs every block of a ledger, and must be confined by its end.
 func (sh shell) startFollower(ledger string) (url string, stop func()) {
-	follower := sh.command("--json node run --index --ledger " + ledger)
+	follower := sh.command(fmt.Sprintf("--json node run --index --unconfined=%t --ledger %s", confine.Check() != nil, ledger))
 	out, err := follower.StdoutPipe()
 	require.NoError(sh, err)
 	require.NoError(sh, follower.Start())
 	started, err := bufio.NewReader(out).ReadString('\n')
 	require.NoError(sh, err)
 	return sh.parse(started)["api"].(string), func() {
+		require.True(sh, confine.Check() != nil || hasConfinedChild(follower.Process.Pid))
 		require.NoError(sh, follower.Process.Signal(os.Interrupt))
 		require.NoError(sh, follower.Wait())
 	}
@@ -137,11 +176,11 @@ func TestALedgerOfModulesLivesOnWithoutItsBuilder(t *testing.T) {
 	require.Equal(t, sh.json("keys show alice")["address"], player.json("query founder --ledger game")["answer"])
 	player.refuse("is the source of version 3", "app verify testdata/tally/v3 --ledger game")
 	require.NoError(t, devnet.Control(sh.home, "v3").Release(t.Context(), "game"))
-	player.awaitTotal(sh.nodeOf("v3", "game").API, "game", 1010)
+	player.requireTotalAt(sh.nodeOf("v3", "game").API, "game", 1010)
 
 	// A new follower replays through both versions. One validator loses all that it had, and another's files rot.
 	url, stop := sh.plainHome().startFollower("game")
-	player.awaitTotal(url, "game", 1010)
+	player.requireTotalAt(url, "game", 1010)
 	stop()
 	sh.control(supervisor.Control.Hold)
 	wiped, rotten := devnet.ValidatorHome(sh.home, "v0"), devnet.ValidatorHome(sh.home, "v1")
@@ -149,9 +188,13 @@ func TestALedgerOfModulesLivesOnWithoutItsBuilder(t *testing.T) {
 		require.NoError(t, os.RemoveAll(wiped.Path(folder)))
 	}
 	require.NoError(t, os.WriteFile(rotten.Path("modules", newest+".wasm"), []byte("rot"), 0o600))
+	for i := range 4 {
+		sh.crashSupervisor(devnet.Name(i))
+	}
 	sh.control(supervisor.Control.Release)
 	for _, validator := range []string{"v3", "v2", "v1", "v0"} {
-		player.awaitTotal(sh.nodeOf(validator, "game").API, "game", 1010)
+		sh.await(validator+" runs the ledger", func() bool { return sh.nodeOf(validator, "game").API != "" })
+		player.requireTotalAt(sh.nodeOf(validator, "game").API, "game", 1010)
 	}
 
 	// A takeover, by somebody who never had the module.

@@ -66,23 +66,30 @@ func (s *supervisor) confine(command *child.Command, first *order, genesis *chai
 	config, public := *first.Config, publicHome(s.Home)
 	config.Data = config.dataFolder(s.Home)
 	first.Config, first.Home = &config, public
-	data := config.Node(s.Home, genesis).Dir
-	// The ledger's own two files may be links that lead out of their folders, as on a devnet.
-	policy := confine.Policy{Read: []string{string(public), s.Home.GenesisPath(genesis.Ledger), s.Home.StatePath(genesis.FirstState)}, Write: []string{data}}
-	for _, base := range []Endpoint{config.peerListen(), config.apiListen()} {
-		policy.Listen = append(policy.Listen, base.Port+uint16(genesis.Slot))
-	}
-	if err := cmp.Or(disk.MakeDir(data), disk.MakeDir(string(public)), s.refreshPublicHome()); err != nil {
+	slot := uint16(genesis.Slot)
+	policy, err := nodePolicy(s.Home, genesis, config.Node(s.Home, genesis).Dir, config.peerListen().Port+slot, config.apiListen().Port+slot)
+	if err != nil {
 		return err
-	}
-	for _, name := range publicFolders {
-		policy.Read = append(policy.Read, s.Home.Path(name))
-		if err := cmp.Or(disk.MakeDir(s.Home.Path(name)), os.Symlink(filepath.Join("..", name), public.Path(name))); err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
-		}
 	}
 	command.Program, command.Args, err = config.confined(s.Home, policy, command.Program, command.Args...)
 	return err
+}
+
+// nodePolicy prepares the public home, and returns what a confined node may do.
+func nodePolicy(h home.Home, genesis *chain.Genesis, data string, ports ...uint16) (confine.Policy, error) {
+	public := publicHome(h)
+	// The ledger's own two files may be links that lead out of their folders, as on a devnet.
+	policy := confine.Policy{Read: []string{string(public), h.GenesisPath(genesis.Ledger), h.StatePath(genesis.FirstState)}, Write: []string{data}, Listen: ports}
+	if err := cmp.Or(disk.MakeDir(data), disk.MakeDir(string(public)), refreshPublicHome(h)); err != nil {
+		return policy, err
+	}
+	for _, name := range publicFolders {
+		policy.Read = append(policy.Read, h.Path(name))
+		if err := cmp.Or(disk.MakeDir(h.Path(name)), os.Symlink(filepath.Join("..", name), public.Path(name))); err != nil && !errors.Is(err, fs.ErrExist) {
+			return policy, err
+		}
+	}
+	return policy, nil
 }
 
 // publicHome is the home that confined nodes see. A rule for a file ends when that file is replaced, as the profile often
@@ -90,13 +97,13 @@ func (s *supervisor) confine(command *child.Command, first *order, genesis *chai
 func publicHome(h home.Home) home.Home { return home.Home(h.Path("public")) }
 
 // refreshPublicHome brings those copies up to date, if any node has been confined.
-func (s *supervisor) refreshPublicHome() (failure error) {
-	public := publicHome(s.Home)
+func refreshPublicHome(h home.Home) (failure error) {
+	public := publicHome(h)
 	if _, err := os.Stat(string(public)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	for _, name := range []string{filepath.Base(s.Home.ProfilePath()), consentFile} {
-		original, err := os.ReadFile(s.Home.Path(name))
+	for _, name := range []string{filepath.Base(h.ProfilePath()), consentFile} {
+		original, err := os.ReadFile(h.Path(name))
 		if errors.Is(err, fs.ErrNotExist) {
 			err = os.RemoveAll(public.Path(name))
 		} else if copied, _ := os.ReadFile(public.Path(name)); err == nil && !bytes.Equal(copied, original) {
@@ -109,12 +116,21 @@ func (s *supervisor) refreshPublicHome() (failure error) {
 
 // guardModules runs in the node's process, and sees to it that no module runs there unconfined without consent.
 func (s Site) guardModules(config *node.Config, first *order) {
-	own := ownShelf(config.Dir)
 	if isConfined := first.Home != ""; isConfined {
-		config.LoadModule = modules.ConfinedLoader(s.Home, shelf.Shelf(own), config.Log)
+		s.loadConfined(config)
 	} else if !first.Config.Unconfined {
-		config.LoadModule = func(context.Context, chain.Hash) (*app.Application, error) {
-			return nil, cmp.Or(disk.MakeDir(own), node.ErrNotConfined)
-		}
+		RefuseModules(config)
+	}
+}
+
+func (s Site) loadConfined(config *node.Config) {
+	config.LoadModule = modules.ConfinedLoader(s.Home, shelf.Shelf(ownShelf(config.Dir)), config.Log)
+}
+
+// RefuseModules makes a node that is not confined stop with node.ErrNotConfined, before it runs any of a module.
+func RefuseModules(config *node.Config) {
+	own := ownShelf(config.Dir)
+	config.LoadModule = func(context.Context, chain.Hash) (*app.Application, error) {
+		return nil, cmp.Or(disk.MakeDir(own), node.ErrNotConfined)
 	}
 }

@@ -29,7 +29,7 @@ func (s *supervisor) watch(ctx context.Context) {
 		for _, l := range s.all() {
 			s.setupOf(l).config.Signed(s.Home, l.genesis).NoteRules()
 		}
-		if err := s.refreshPublicHome(); err != nil && warnings.isDue("public", chain.ProviderID) {
+		if err := refreshPublicHome(s.Home); err != nil && warnings.isDue("public", chain.ProviderID) {
 			s.Log.Warn("confined nodes cannot be given the newest profile", "cause", err)
 		}
 		status := s.status(ctx, true)
