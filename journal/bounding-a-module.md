@@ -1,5 +1,7 @@
 # Making fuel bound time
 
+**Since this entry,** [the prices have changed again](cost-of-a-module.md).
+
 ## The problem
 
 No transaction should take over 10 ms. [The sandbox](sandbox.md) gave one 10 million units of fuel, at one for each instruction. A module that chased pointers through its memory
@@ -67,7 +69,7 @@ All three touch little of many pages. So the likely cause is the translation of 
 
 ## A whole node
 
-The targets were 0.15 cores for `items` at 2,000 transactions a second, 100 MB more than native code, and the same p99. [The manual](../docs/modules.md#speed) has the figures from the second machine.
+The targets were 0.15 cores for `items` at 2,000 transactions a second, 100 MB more than native code, and the same p99. On the second machine a node took 0.29 to 0.33 cores, and a native one 0.08 to 0.11.
 
 - **Processor time is twice the target,** and p99 is 60 to 100 ms longer than native. A transaction costs about 100 µs more than native code there, against 30 µs in a tight loop. In a profile, guest code took 40% of the node.
 - Memory is 96 to 98 MiB more, which is just at the target. It had been 109. wazero kept 9 MB for Go's segments of data, so the host now writes those. The image moved out of Go's heap, and the file is read again if the interpreter needs it.

@@ -35,6 +35,12 @@ Machine code is shared read-only. What the supervisor has not compiled, a node c
 Harbor's own applications are not confined, and a process cannot be confined afterwards from outside. So such a node stops at the block that brings a module, before it has run any of that, and the supervisor starts it again.
 That costs the ledger one restart in its life. Confining every consumer would have spared it, but then every operator on macOS or an older Linux would have had to consent.
 
+## Followers
+
+`harbor node run` has no supervisor, and its home may hold a user's keys. It could have become a confined process itself, but then nothing could renew the home's profile, which lies beside the keys.
+So it starts its node as before, with a loader that refuses every module. At the first refusal it starts its own command again as a confined child, and stays only to renew the profile.
+One path thus serves a ledger that was launched from a module and one that moves to a module later. This added one timer, which copies the profile to the public home, and the flag `--unconfined`.
+
 ## What failed
 
 - On a devnet a founded ledger's genesis is a link out of the validator's home, so the rule for its folder did not cover it.
@@ -43,5 +49,5 @@ That costs the ledger one restart in its life. Confining every consumer would ha
 ## What remains
 
 - Processor time, the disk and the number of processes have no limit, and the limit on memory is for each process. A control group would bound them all, but needs `Delegate=` and a change of the service's protections.
-- Followers are not confined.
+- A follower that is a builder's own native program is not confined. Its user starts that program directly, so no code of Harbor's runs first.
 - The service's new lines were checked against `systemd-analyze syscall-filter`, and not run under systemd. arm64 only compiles.

@@ -65,6 +65,8 @@ So TypeScript cannot prove that a query ran out of fuel. It also has a second co
 Each ran once, on four busy cores.
 
 - On a network of four that was founded by hand, the auction made its first block 0.9 s after the last approval. The validator that had not voted loaded the upgrade 1.0 s after the last vote. A fifth validator then joined, fetched both versions and signed.
+- On another such network, the auction ran as an ordinary ledger, a quick one, and one with an issued currency. Each answered 0.8 to 1.1 s after the last approval, and showed its upgrade 2.3 to 5.4 s after the last vote.
+  A wiped validator answered after 21 s, a new one after 18 s, and a successor 3.3 s after its approval. Session keys kept to their budget and their operations, and a frozen account could not bid.
 - Under 500 transactions a second, `items` moved to a module while one node was paused, and was then upgraded. One node was killed at the upgrade, and another after its home's modules were deleted. All 60,000 transactions were saved, and the audit found no violation. The longest gap between blocks was 7 s.
 
 ## What failed, and wrong guesses

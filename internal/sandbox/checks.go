@@ -2,7 +2,7 @@ package sandbox
 
 import "sync"
 
-// generationBytes holds the checks of about 5,000 operations, which is as many as fit a block.
+// generationBytes holds the checks of about as many operations as fit a block.
 const generationBytes = 2 << 20
 
 // recentChecks remembers the operations that have passed their check. A node checks each when it admits it, and again
