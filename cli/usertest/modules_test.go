@@ -45,16 +45,18 @@ func (sh shell) total(ledger string) any {
 	return answer["answer"]
 }
 
-// requireTotalAt has one node prove a total, once it has all that this home has seen. It waits with a command that does
+// awaitTotal waits until one node proves a total. It first waits for a height, with a command that does
 // not start the module, which would take seconds of processor time in each try.
-func (sh shell) requireTotalAt(url, ledger string, want float64) {
+func (sh shell) awaitTotal(url, ledger string, height, want float64) {
 	sh.Helper()
-	seen := sh.json("balance bob --ledger " + ledger)["height"].(float64)
 	sh.await("the node at "+url+" has caught up", func() bool {
 		out, _, err := sh.try("--json balance bob --ledger " + ledger + " --node " + url)
-		return err == nil && sh.parse(out)["height"].(float64) >= seen
+		return err == nil && sh.parse(out)["height"].(float64) >= height
 	})
-	require.EqualValues(sh, want, sh.total(ledger+" --node "+url))
+	sh.await("the node at "+url+" has the total", func() bool {
+		out, _, err := sh.try("--json query total --ledger " + ledger + " --node " + url)
+		return err == nil && sh.parse(out)["answer"] == want
+	})
 }
 
 func (sh shell) awaitVersion(ledger string, version uint32) {
@@ -174,13 +176,14 @@ func TestALedgerOfModulesLivesOnWithoutItsBuilder(t *testing.T) {
 		sh.awaitConfined("v1", ledger)
 	}
 	require.Equal(t, sh.json("keys show alice")["address"], player.json("query founder --ledger game")["answer"])
+	height := player.json("balance bob --ledger game")["height"].(float64)
 	player.refuse("is the source of version 3", "app verify testdata/tally/v3 --ledger game")
 	require.NoError(t, devnet.Control(sh.home, "v3").Release(t.Context(), "game"))
-	player.requireTotalAt(sh.nodeOf("v3", "game").API, "game", 1010)
+	player.awaitTotal(sh.nodeOf("v3", "game").API, "game", height, 1010)
 
 	// A new follower replays through both versions. One validator loses all that it had, and another's files rot.
 	url, stop := sh.plainHome().startFollower("game")
-	player.requireTotalAt(url, "game", 1010)
+	player.awaitTotal(url, "game", height, 1010)
 	stop()
 	sh.control(supervisor.Control.Hold)
 	wiped, rotten := devnet.ValidatorHome(sh.home, "v0"), devnet.ValidatorHome(sh.home, "v1")
@@ -194,7 +197,7 @@ func TestALedgerOfModulesLivesOnWithoutItsBuilder(t *testing.T) {
 	sh.control(supervisor.Control.Release)
 	for _, validator := range []string{"v3", "v2", "v1", "v0"} {
 		sh.await(validator+" runs the ledger", func() bool { return sh.nodeOf(validator, "game").API != "" })
-		player.requireTotalAt(sh.nodeOf(validator, "game").API, "game", 1010)
+		player.awaitTotal(sh.nodeOf(validator, "game").API, "game", height, 1010)
 	}
 
 	// A takeover, by somebody who never had the module.
