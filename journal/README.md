@@ -135,6 +135,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [sandbox](sandbox.md) | A builder's code can run as metered WebAssembly, whose memory is reset after each call |
 | [launch-by-module](launch-by-module.md) | A ledger's state names its module, and every validator keeps every version |
 | [bounding-a-module](bounding-a-module.md) | A call pays for the memory and the code that it touches, so that fuel bounds time |
+| [cost-of-a-module](cost-of-a-module.md) | Checks are kept and the image is shared, but the compiler keeps a node from its target |
 | [confining-a-node](confining-a-node.md) | Landlock and a filter of system calls keep a builder's code from the keys |
 
 ### Storage

@@ -30,9 +30,11 @@ The runs were on a quiet virtual AMD EPYC.
 | The result of a check is kept, so the block does not run it again | 0.29 to 0.33 cores; p99 60 to 100 ms over native | 0.28 and 0.30 cores; 48 and 64 ms over |
 | Instances map one image, and own only the pages that they write | 96 to 98 MiB over native | 86 and 88 MiB, with the kept checks |
 | A load that can be part of a chain costs 28 in place of 10, and any other 3. A call costs 64 in place of 24, and a jump by table 32. Branches, slow arithmetic and calls of the host cost double | The slowest module's median: 21, 21 and 27 ms | 9.6, 10.1 and 10.5 ms |
-| A call costs 100, and an indirect one 25 more | 9.6 to 10.5 ms | LASTROW |
+| A call costs 100, and an indirect one 25 more | 9.6 to 10.5 ms | 7.2, 9.5 and 9.8 ms |
 
 The first three changes ran together, and the first two rows' earlier figures are from another day. A third run of the node reached its time limit with no figure, while its processors waited 21 s for their host.
+In the last row's runs, single tries took up to 12 ms, while the processors waited 2 to 9 s in all for their host. Prices cannot rise much further, since sixteen purchases of an item only just fit a transaction.
+
 The first set of prices costs `items` 10 to 14% more fuel. With both sets, a bid takes 137 units of work in place of 115.
 
 The kept checks are one table of at most about 4 MiB. No timer or message was added.
@@ -54,4 +56,6 @@ The kept checks are one table of at most about 4 MiB. No timer or message was ad
 
 ## Slow queries
 
-A module's queries share [three workers](bug-slow-builder-query-starves-reads.md), as a native program's do. SLOWQ
+A module's queries share [three workers](bug-slow-builder-query-starves-reads.md), as a native program's do. On a follower, a query that loops ended after 20 ms, and one that recurses after 2.
+While 24 callers asked for two looping queries without a pause, a third query was answered 35 times of 35, within 95 ms. So it still waits, but fuel bounds the wait.
+A query that is crafted to be slow could take ten times as long as that loop.
