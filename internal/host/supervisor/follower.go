@@ -121,8 +121,11 @@ func (s Site) followFor(parent *child.Link) error {
 	if err != nil {
 		return err
 	}
-	hungUp := make(chan error, 1)
-	go func() { hungUp <- cmp.Or(parent.Send(followerNotice{}), parent.Receive(new(followerOrder))) }()
+	hungUp := make(chan struct{})
+	go func() {
+		defer close(hungUp)
+		_, _ = parent.Send(followerNotice{}), parent.Receive(new(followerOrder)) // Nothing more comes but the link's end.
+	}()
 	select {
 	case <-hungUp:
 		return running.Close()
