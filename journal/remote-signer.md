@@ -28,7 +28,14 @@ The waits are means over the ledgers. Each case ran three times, and the runs in
 | One ledger, a block every 70 ms | 106, 106, (127) | 117, (208), (123) | 0.026, (0.063), (0.039) |
 
 The aims were 10 ms and 0.1 cores, so the first was only just met, or missed by a millisecond. That fits four calls in a row: the last part's seal, the proposal's, the prepare and the commit.
-The two seals now overlap, which has not been timed. The signer held 36 MB.
+The signer held 36 MB.
+
+The two seals now overlap. In three more runs on the same kind of machine, the signer added 7.7, 9.2 and 10.1 ms to the p99 of 13 ledgers. It added 8.5, 11.0 and 9.0 ms to the mean p99 of a quick ledger and its provider.
+So the overlap gains about a millisecond at most, which is within the noise, and one run in three still misses the aim.
+
+By reading, a block now waits for three calls in a row, each with one flush: the leader's proposal and prepare, the others' prepare, and the commit. A local signer has the same flushes.
+That makes 6 ms the floor. The other 3 ms or so were not traced. The last part's seal, the hop through the supervisor and the relay's late timers are the suspects.
+Seals by a short-lived key on the host would remove the first, and have not been tried.
 
 ## Wrong guesses
 

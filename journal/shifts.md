@@ -105,8 +105,8 @@ No message or timer came: the question is a status request, and the beat times i
 | One primary is killed, frozen or cut off in three ways | 6.7 s | 3.0 s |
 | 200 random faults, four at a time, under load | 21.1 s | 9.2 s |
 
-The first two rows ran without load afterwards. In the third, the machine's other load differed, and wiped hosts had half as many blocks to fetch, so not all of that gain is the change's.
-The two pauses of over 5.1 s that all ledgers shared ended within a second of a quorum's signers being back. One of 8.3 s, on the quick ledger alone, spanned two rounds of faults and was not traced further.
+The first two rows ran without load afterwards. Under load they gave under 2 s and 2.3 s. The third passed the audit. There the machine's other load differed, and wiped hosts had half as many blocks to fetch, so not all of that gain is the change's.
+The two pauses of over 5.1 s that all ledgers shared came while two or more signers were down, and ended within a second of their return. One of 8.3 s, on the quick ledger alone, spanned two rounds of faults and was not traced further.
 In the simulator, a ledger that needs every vote now goes on within 5 s of a second failure, and of a cut at any moment of a primary's return.
 
 ## Two checks that had been loosened
