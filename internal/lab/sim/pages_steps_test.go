@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/internal/storage/disk/memdisk"
+	"harbor/internal/storage/pagestore"
 	"harbor/internal/storage/state"
 )
 
@@ -100,7 +101,7 @@ func (s script) hasLogged(text string) bool {
 func (s script) requireSoundPages(n *node) {
 	head, version := n.process.engine.PinHead()
 	require.Equal(s.t, n.ledger.blocks[head.Height].Header.State, version.Root())
-	require.NoError(s.t, version.Use(func() { version.Entries(func(_, _ []byte) bool { return true }) }))
+	require.NoError(s.t, readAll(version))
 	require.NotEmpty(s.t, pagedFiles(n.disk))
 }
 
@@ -164,4 +165,34 @@ func TestABlowAtAnyStepOfFetchingAStateIntoPagesLosesNothing(t *testing.T) {
 		}), stepsOfACheckpoint)
 		require.GreaterOrEqual(a.t, a.counts.Reached["snapshot from peers"], 10)
 	})
+}
+
+func TestADamagedPageIsFetchedFromPeersAndTheRestKept(t *testing.T) {
+	t.Parallel()
+	p := calmPlan(4, 1)
+	p.ballast, p.paging = 3000, &state.Limits{CacheBytes: 8000, DeltaBytes: 1 << 20}
+	s := newScript(t, p)
+	victim := s.ledgers[1].nodes[0]
+	s.grow(victim.ledger, 10)
+
+	sizeOf := func(name string) int { return int(must(must(victim.disk.Open(name)).Size())) }
+	largest := slices.MaxFunc(pagedFiles(victim.disk), func(a, b string) int { return sizeOf(a) - sizeOf(b) })
+	must(must(victim.disk.Open(largest)).WriteAt(make([]byte, 5000), int64(sizeOf(largest)/2)))
+	_, version := victim.process.engine.PinHead()
+	require.ErrorIs(t, readAll(version), pagestore.ErrDamaged)
+
+	victim.cutPower()
+	victim.start()
+	s.awaitLevel(victim)
+	s.recovers()
+	require.True(t, s.hasLogged("peers have given the state's damaged pages"))
+	require.False(t, s.hasLogged("will be rebuilt"))
+	require.Zero(t, s.counts.Reached["snapshot from peers"])
+	victim.cutPower()
+	victim.start()
+	s.requireSoundPages(victim)
+}
+
+func readAll(version *state.Version) error {
+	return version.Use(func() { version.Entries(func(_, _ []byte) bool { return true }) })
 }
