@@ -205,6 +205,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [one-history](one-history.md) | That one model covers transfers, launches and takeovers too |
 | [audit](audit.md) | The audit shares no rule with the node |
 | [independent-check](independent-check.md) | The witness was written from the manual, as a check on the audit and the client |
+| [real-power-loss](real-power-loss.md) | The paged state and the signer, on machines whose power is cut |
 | [wide-exam](wide-exam.md) | One host starts all the others on one schedule |
 | [changed-tests](changed-tests.md) | Whether the tests that release 0.2.0 changed are still as strict |
 | [tests-under-delay](tests-under-delay.md) | Tests that fail by chance, and commands that said "ready" too soon |
