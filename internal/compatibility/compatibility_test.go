@@ -67,20 +67,20 @@ func eachRelease(t *testing.T, test func(*testing.T, home.Home)) {
 	require.NoError(t, err)
 	require.Len(t, archives, len(releases))
 	for name := range releases {
-		t.Run(name, func(t *testing.T) {
-			folder := t.TempDir()
-			output, err := exec.Command("tar", "-xzof", "testdata/"+name+".tar.gz", "-C", folder).CombinedOutput()
-			require.NoError(t, err, "%s", output)
-			test(t, home.Home(folder))
-		})
+		t.Run(name, func(t *testing.T) { test(t, unpack(t, name)) })
 	}
+}
+
+func unpack(t *testing.T, archive string) home.Home {
+	folder := t.TempDir()
+	output, err := exec.Command("tar", "-xzof", "testdata/"+archive+".tar.gz", "-C", folder).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return home.Home(folder)
 }
 
 // eachLedger gives a test what the home holds for each of its nodes.
 func eachLedger(t *testing.T, test func(*testing.T, engine.Config)) {
 	eachRelease(t, func(t *testing.T, h home.Home) {
-		validator, err := supervisor.LoadConfig(h)
-		require.NoError(t, err)
 		geneses, err := h.Ledgers()
 		require.NoError(t, err)
 		if rulesOf(t) >= chain.StrictRules {
@@ -89,18 +89,22 @@ func eachLedger(t *testing.T, test func(*testing.T, engine.Config)) {
 			require.Len(t, geneses, len(kept)-1)
 		}
 		for _, genesis := range geneses {
-			t.Run(genesis.Name, func(t *testing.T) {
-				rules, err := node.RulesFor(genesis, kept[genesis.Name].application)
-				require.NoError(t, err)
-				dir, err := disk.OpenDir(validator.Node(h, genesis).Dir)
-				require.NoError(t, err)
-				closeAfter(t, dir.Close)
-				test(t, engine.Config{Genesis: genesis, Rules: rules, Disk: dir, FirstState: func() (*state.Tree, error) {
-					return loadSnapshot(t, h.StatePath(genesis.FirstState))
-				}})
-			})
+			t.Run(genesis.Name, func(t *testing.T) { test(t, nodeOf(t, h, genesis, kept[genesis.Name].application)) })
 		}
 	})
+}
+
+func nodeOf(t *testing.T, h home.Home, genesis *chain.Genesis, application *app.Application) engine.Config {
+	validator, err := supervisor.LoadConfig(h)
+	require.NoError(t, err)
+	rules, err := node.RulesFor(genesis, application)
+	require.NoError(t, err)
+	dir, err := disk.OpenDir(validator.Node(h, genesis).Dir)
+	require.NoError(t, err)
+	closeAfter(t, dir.Close)
+	return engine.Config{Genesis: genesis, Rules: rules, Disk: dir, FirstState: func() (*state.Tree, error) {
+		return loadSnapshot(t, h.StatePath(genesis.FirstState))
+	}}
 }
 
 func closeAfter(t *testing.T, closeIt func() error) {
@@ -137,34 +141,51 @@ func TestAKeptHomesProfileKeysAndConfigurationStillAgree(t *testing.T) {
 	})
 }
 
+// A replayedLedger has run all the blocks in a node's folder. Its history has their contents.
+type replayedLedger struct {
+	machine      *ledger.Machine
+	tree         *state.Tree
+	last         *blockstore.Record
+	history      []string
+	transactions []chain.TxID
+}
+
+func replay(t *testing.T, config engine.Config) (l replayedLedger) {
+	blocks, err := blockstore.Open(config.Disk, blockstore.Options{})
+	require.NoError(t, err)
+	closeAfter(t, blocks.Close)
+	l.tree, err = config.FirstState()
+	require.NoError(t, err)
+	l.machine, err = ledger.Start(config.Rules, config.Genesis, l.tree)
+	require.NoError(t, err)
+
+	for height := uint64(1); height <= blocks.Last(); height++ {
+		record, err := blocks.Record(height)
+		require.NoError(t, err)
+		require.NoError(t, record.Verify(config.Genesis.Domain, l.machine.Head().NextSigners), "block %d", height)
+		executed, err := l.machine.Execute(&chain.Block{Header: record.Header, Body: record.Body})
+		require.NoError(t, err, "block %d", height)
+		require.Equal(t, record.Results, executed.Results, "block %d", height)
+		l.machine.Commit(executed)
+		l.last, l.history = record, append(l.history, contents(t, executed)...)
+		for _, raw := range executed.Results {
+			result, err := codec.DecodeShared[chain.Result](raw)
+			require.NoError(t, err)
+			l.transactions = append(l.transactions, result.Tx)
+		}
+	}
+	return l
+}
+
 func TestEveryKeptBlockReplaysToTheSameRoots(t *testing.T) {
 	eachLedger(t, func(t *testing.T, config engine.Config) {
-		blocks, err := blockstore.Open(config.Disk, blockstore.Options{})
-		require.NoError(t, err)
-		closeAfter(t, blocks.Close)
-		tree, err := config.FirstState()
-		require.NoError(t, err)
-		machine, err := ledger.Start(config.Rules, config.Genesis, tree)
-		require.NoError(t, err)
-
-		var history []string
-		for height := uint64(1); height <= blocks.Last(); height++ {
-			record, err := blocks.Record(height)
-			require.NoError(t, err)
-			require.NoError(t, record.Verify(config.Genesis.Domain, machine.Head().NextSigners), "block %d", height)
-			executed, err := machine.Execute(&chain.Block{Header: record.Header, Body: record.Body})
-			require.NoError(t, err, "block %d", height)
-			require.Equal(t, record.Results, executed.Results, "block %d", height)
-			machine.Commit(executed)
-			history = append(history, contents(t, executed)...)
-		}
-		require.Subset(t, history, kept[config.Genesis.Name].history)
+		l := replay(t, config)
+		machine, tree, last := l.machine, l.tree, l.last
+		require.Subset(t, l.history, kept[config.Genesis.Name].history)
 		if rulesOf(t) >= chain.StrictRules {
-			require.Subset(t, history, keptWhenStrict[config.Genesis.Name])
+			require.Subset(t, l.history, keptWhenStrict[config.Genesis.Name])
 		}
 
-		last, err := blocks.Record(blocks.Last())
-		require.NoError(t, err)
 		resumed, err := ledger.Resume(config.Rules, config.Genesis, tree, &last.Header)
 		require.NoError(t, err)
 		require.Equal(t, resumed.Head().Room, machine.Head().Room, "the size that was counted is the one that is measured")
@@ -224,15 +245,20 @@ func waitingIn(t *testing.T, machine *ledger.Machine) (w waiting) {
 
 // requireMovesToNewestRules adds the block with which an upgraded network would go on.
 func requireMovesToNewestRules(t *testing.T, machine *ledger.Machine, commit *chain.Certificate) {
+	addBlock(t, machine, ledger.Offer{Attendance: commit, Rules: chain.NewestRules})
+	require.Equal(t, chain.NewestRules, machine.Head().Rules)
+	require.Less(t, machine.Head().Room.Size, machine.Head().Room.Limit())
+}
+
+func addBlock(t *testing.T, machine *ledger.Machine, offer ledger.Offer) {
 	head := machine.Head()
-	built, err := machine.Build(ledger.Offer{Time: head.Time + 1, Leader: head.NextSigners.Members()[0].Name, Attendance: commit, Rules: chain.NewestRules})
+	offer.Time, offer.Leader = head.Time+1, head.NextSigners.Members()[0].Name
+	built, err := machine.Build(offer)
 	require.NoError(t, err)
 	built.Discard()
 	executed, err := machine.Execute(built.Block)
 	require.NoError(t, err)
 	machine.Commit(executed)
-	require.Equal(t, chain.NewestRules, machine.Head().Rules)
-	require.Less(t, machine.Head().Room.Size, machine.Head().Room.Limit())
 }
 
 // contents names the kinds of a block's deliveries, reports and events.

@@ -1,0 +1,262 @@
+#!/usr/bin/env bash
+# Rehearses docs/upgrading.md: moves a busy network from the previous release to this one, one validator
+# at a time, uses the new features on its ledgers, and checks what old and new clients saw.
+#
+#   scripts/upgrade.sh OLD_BIN NEW_BIN
+#
+# Each folder is the bin/ of a checkout in which `make build web` has run. It needs Linux, Go, Node and jq.
+# RATE is the load on each of two ledgers. After a failure, or with KEEP=1, the homes and records stay.
+set -euo pipefail
+set -m # Each background job gets a process group, which finish can end whole.
+usage="usage: scripts/upgrade.sh OLD_BIN NEW_BIN"
+declare -A bin=([old]=$(realpath "${1:?$usage}") [new]=$(realpath "${2:?$usage}"))
+typescript=$(realpath "$(dirname "$0")/upgrade-client.mjs")
+work=$(mktemp -d) users=(old-go new-go old-ts new-ts) watched=(quill bazaar) rows=20000
+export HARBOR_HOME=$work/home
+cd "$work"
+
+finish() {
+  local status=$?
+  for job in $(jobs -p); do kill -- "-$job" 2>/dev/null || true; done
+  new devnet down >/dev/null 2>&1 || true
+  wait
+  if [ $status = 0 ] && [ -z "${KEEP:-}" ]; then rm -rf "$work"; else echo "The homes and records are in $work."; fi
+}
+trap finish EXIT
+
+step() { printf '\n== %d s: %s\n' $SECONDS "$*"; }
+fail() { echo "FAILED: $*" >&2 && exit 1; }
+old() { "${bin[old]}/harbor" "$@"; }
+new() { "${bin[new]}/harbor" "$@"; }
+lab() { "${bin[$1]}/harbor-lab" "${@:2}"; }
+# shows CONDITION COMMAND... tests the command's JSON with jq.
+shows() { "${@:2}" --json | jq -e "$1" >/dev/null; }
+expect() { shows "$@" || fail "$*"; }
+await() {
+  local deadline=$((SECONDS + 300))
+  until "$@" >/dev/null 2>&1; do
+    [ $SECONDS -lt $deadline ] || fail "it never happened: $*"
+    sleep 0.2
+  done
+}
+# vote COUNT COMMAND... has the first COUNT validators run the command.
+vote() { for ((v = 0; v < $1; v++)); do "${@:2}" --from "v$v"; done; }
+
+build_programs() {
+  step "Build the old release's example application with each release"
+  for release in old new; do
+    cp -r --no-preserve=mode "${bin[old]}/../examples/auction" "source-$release"
+    (cd "source-$release" && go mod edit -replace "harbor=$(dirname "${bin[$release]}")" && go mod tidy && go build -o "../auction-$release" .)
+  done
+  sed -i -E 's/(Version: +)1,/\12,/' source-new/auction.go
+  new app build -o auction.wasm source-new
+}
+
+start_network() {
+  step "Start a network of the old release, with a builder's ledger and a retired one"
+  ln -s "${bin[old]}/harbor" harbor
+  ln -s auction-old auction
+  "$work/harbor" devnet up --detach --validators 5 --accounts 2000 --delegations 500 \
+    --set maturity_period=5s --set trust_period=15s --set unbonding_period=2h
+  for v in v0 v1 v2 v3 v4; do
+    printf "\n[programs]\nauction = '%s'\n" "$work/auction" >>"home/devnet/$v/validator.toml"
+    old validator restart $v --ledger tessel
+  done
+  ./auction-old consumer launch bazaar --app auction --from alice --fund alice=1000000 --fund bob=1000
+  old tx call open '{"lot": "vase", "lasts": "2h"}' --ledger bazaar --from alice
+  old tx call bid '{"lot": "vase", "amount": 40}' --ledger bazaar --from bob
+  old pay --ledger tessel --from alice --to bob --amount 5 --json >retired.receipt
+  vote 4 old consumer retire tessel
+  await shows .final old consumer export tessel --out tessel-old.state
+  vote 4 old settings vote trust_period=1h # It was short since a retirement waits for it.
+  old keys new shop
+  old keys new traveller
+  shop=$(old balance shop --ledger quill --json | jq -r .account)
+}
+
+# keep_paying USER LEDGER pays the shop until the file "enough" exists. Each payment's memo names its record.
+keep_paying() {
+  local release=${1%-*} count=0 memo
+  until [ -e enough ]; do
+    memo=$2-$1-$((count += 1))
+    case $1 in
+    *-go) $release pay --home "$1" --ledger "$2" --from alice --to "$shop" --amount 1 --memo "$memo" --json ;;
+    *-ts) node "$typescript" "${bin[$release]}/.." "$1" pay "$2" "$shop" "$memo" ;;
+    esac >"paid/$memo" 2>>"$1/errors" || echo "$memo" >>unpaid
+    sleep 1
+  done
+}
+
+follow() {
+  case $1 in
+  *-go) exec "${bin[${1%-*}]}/harbor" events --home "$1" --ledger "$2" --account "$shop" --after 0:0 --follow --json ;;
+  *-ts) exec node "$typescript" "${bin[${1%-*}]}/.." "$1" follow "$2" "$shop" ;;
+  esac >"$1/$2.events" 2>>"$1/errors"
+}
+
+start_clients() {
+  step "Start payers and readers of both releases, in Go and TypeScript"
+  mkdir paid
+  for user in "${users[@]}"; do
+    mkdir "$user" && cp -r home/keys home/profile.json "$user"
+    for ledger in "${watched[@]}"; do
+      follow "$user" "$ledger" &
+      keep_paying "$user" "$ledger" &
+      senders+=($!)
+    done
+  done
+  keep_loading &
+  senders+=($!)
+}
+
+keep_loading() {
+  local count=0
+  until [ -e enough ]; do
+    lab old load --ledger quill --ledger provider --rate "${RATE:-100}" --transfers 5% --duration 45s --history "load-$((count += 1)).history" >>load.log 2>&1
+  done
+}
+
+leave_work_unfinished() {
+  step "Kill a batch part way, and start a withdrawal"
+  { echo account,amount && seq -f 'traveller,%.0f' $rows; } >payouts.csv
+  "${bin[old]}/harbor" pay --ledger quill --from carol --batch payouts.csv >batch.log 2>&1 &
+  await shows '.balance > 0' old balance traveller --ledger quill
+  kill -KILL $!
+  old stake undelegate --from v1 --validator v1 --amount 100
+}
+
+upgrade() {
+  step "Upgrade $1"
+  # A supervisor follows these links only when it is restarted, so the validators can share them.
+  ln -sfn "${bin[new]}/harbor" harbor
+  ln -sfn auction-new auction
+  new validator restart "$1"
+  new validator status "$1" --wait 2m
+}
+
+# The ban leaves three upgraded validators among four. So the rules change between the ban and its slash.
+move_to_new_rules() {
+  step "Ban v4, which moves the ledgers to the new rules while two transfers are in flight"
+  local newest
+  newest=$(new version --json | jq .rules)
+  expect "all(.ledgers[]; .rules < $newest)" new status
+  lab new fault relay-stop --ledger brightwater
+  old transfer send --ledger brightwater --to-ledger provider --from alice --to traveller --amount 11
+  old transfer send --ledger provider --to-ledger brightwater --from alice --to traveller --amount 13
+  lab old fault double-sign --validator v4 --ledger quill
+  await shows ".ledgers[0].rules == $newest" new status
+  new validator show v4
+  expect '.holdings == []' new balance traveller --ledger provider
+  lab new fault relay-start --ledger brightwater
+  for v in v3 v4; do upgrade $v; done
+  await shows "all(.ledgers[] | select(.state == \"running\"); .rules == $newest)" new status
+}
+
+finish_old_work() {
+  step "Finish what the old release began"
+  await shows '.penalties | length == 1 and (.[0] | .settled and .burned == .amount and .amount == (.stake / 20 | floor))' new validator show v4
+  await shows '.balance == 11' new balance traveller --ledger provider --asset brightwater
+  await shows '.balance == 13' new balance traveller --ledger brightwater --asset provider
+  expect ".paid == $rows and .paid_before < $rows" new pay --ledger quill --from carol --batch payouts.csv
+  expect ".balance == $((rows * (rows + 1) / 2))" new balance traveller --ledger quill
+  await shows .final new consumer export tessel --out tessel-new.state
+  new consumer show tessel
+  new consumer launch tessel2 --app items --from alice --state tessel-old.state --wait 0
+  for v in v0 v1 v2; do await new consumer approve tessel2 --takes-over tessel --from $v; done
+  await shows '.balance == 1000000005' new balance bob --ledger tessel2
+}
+
+use_new_features() {
+  step "Turn on quick blocks"
+  vote 3 new consumer upgrade quill --block-gap 70ms
+
+  step "Move the builder's ledger to a module"
+  new consumer upgrade bazaar --module auction.wasm --from alice
+  vote 3 new consumer upgrade bazaar --proposal 1
+  await shows '.version == 2' new app show --ledger bazaar
+  new tx call bid '{"lot": "vase", "amount": 50}' --ledger bazaar --from bob
+  expect '.verified and .answer.bid == 50' new query lot '"vase"' --ledger bazaar
+
+  step "Launch a currency with an issuer"
+  new consumer launch usd --app payments --from alice --issuer alice --cap 1000000
+  new asset mint --ledger usd --from alice --to bob --amount 500
+  old pay --ledger usd --from bob --to carol --amount 20
+  expect '.balance == 20' old balance carol --ledger usd
+
+  step "Move v0's keys to a remote signer"
+  move_to_remote_signer home/devnet/v0
+  new validator hold v1 # No block is now final without v0's vote.
+  for ledger in provider quill bazaar brightwater; do new pay --ledger $ledger --from alice --to bob --amount 1; done
+  new validator release v1
+}
+
+move_to_remote_signer() {
+  local address=127.0.0.1:${SIGNER_PORT:-26900} signer host
+  local -x HARBOR_PASSPHRASE=rehearsal
+  new network export network.json
+  new validator hold --home "$1"
+  mkdir copied && cp -rp "$1/signing" "$1/signed" copied
+  signer=$(new signer init --home vault --import copied/signing --json | jq -r .id)
+  new network join network.json --home vault
+  new signer moved --home vault
+  "${bin[new]}/harbor" signer run --home vault --listen "$address" >vault.log 2>&1 &
+  host=$(new validator use-signer "$signer@$address" --home "$1" --json | jq -r .id)
+  new signer allow alpha "$host" --home vault
+  rm -r copied "${1:?}/signing" "${1:?}/signed"
+  new validator restart --home "$1" --at now
+  await new validator release --home "$1"
+  new validator status --home "$1" --wait 2m
+}
+
+# has_read USER LEDGER says whether that reader has credited each payment exactly once, and nothing else.
+has_read() { diff <(jq -r '.deposit.memo // empty' "$1/$2.events" | sort) <(cd paid && printf '%s\n' "$2"-* | sort); }
+
+check_clients() {
+  step "Check what the clients saw"
+  touch enough
+  for sender in "${senders[@]}"; do wait "$sender" || fail "the load failed: see load.log"; done
+  [ ! -e unpaid ] || fail "these payments got no receipt: $(xargs <unpaid)"
+  awk '$2 ~ /^[0-9]+$/ && /^(quill|provider) / { print; lost += $2 - $3 } END { exit lost > 0 }' load.log || fail "some of the load was not saved"
+  jq -es 'all(.status == "succeeded")' paid/* >/dev/null || fail "a payment failed"
+  for user in "${users[@]}"; do
+    for ledger in "${watched[@]}"; do await has_read "$user" "$ledger"; done
+  done
+  for release in old new; do
+    node "$typescript" "${bin[$release]}/.." $release-ts verify retired.receipt paid/*
+    printf '%s\n' retired.receipt paid/* | xargs -n 1 -P 32 "${bin[$release]}/harbor" receipt verify --home $release-go >/dev/null
+  done
+  echo "All four readers credited each of $(find paid -type f | wc -l) payments once, and all four clients verified every receipt."
+}
+
+# This comes last, since readers of 0.3.0 cannot read a shared account's transaction.
+use_shared_account() {
+  step "Pay from a shared account"
+  new account create treasury --key alice --key bob --key carol --threshold 2 --ledger quill --from alice
+  new pay --ledger quill --from alice --to treasury --amount 1000
+  new pay --ledger quill --from treasury --sign-with alice --sign-with bob --to shop --amount 1 --memo quill-shared --json >paid/quill-shared
+  old pay --ledger quill --from alice --to shop --amount 1 --memo quill-last --json >paid/quill-last
+  for user in new-go new-ts; do await has_read $user quill; done
+}
+
+audit() {
+  step "Audit"
+  local histories=(load-*.history)
+  lab new audit "${histories[@]/#/--history=}"
+  for user in old-go old-ts; do
+    ! grep -q quill-last $user/quill.events || has_read $user quill || fail "$user skipped a deposit"
+  done
+}
+
+senders=()
+build_programs
+start_network
+start_clients
+leave_work_unfinished
+for validator in v0 v1 v2; do upgrade $validator; done
+move_to_new_rules
+finish_old_work
+use_new_features
+check_clients
+use_shared_account
+audit
+step "The upgrade lost nothing"
