@@ -66,7 +66,7 @@ func TestWorkThatAnOlderReleaseLeftUnfinishedGoesOn(t *testing.T) {
 
 	t.Run("a killed batch knows the transactions that were saved", func(t *testing.T) {
 		genesis, l := replayed(t, buildersID, guestbook.Application)
-		order := payouts.Order{Network: genesis.Domain.Network, Currency: buildersID, Asset: buildersID, From: operator.Address(), Payments: rowsOf(t, h)}
+		order := payouts.Order{Network: genesis.Network, Currency: buildersID, Asset: buildersID, From: operator.Address(), Payments: rowsOf(t, h)}
 		batch, err := payouts.Open(t.Context(), h, order, func() {})
 		require.NoError(t, err)
 		closeAfter(t, batch.Close)
