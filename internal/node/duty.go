@@ -13,6 +13,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
 	"harbor/internal/engine/clockcheck"
+	"harbor/internal/engine/recovery"
 	"harbor/internal/ledger"
 	"harbor/internal/node/server"
 )
@@ -79,7 +80,8 @@ func (s service) judgeKey(status *server.Status, key chain.PublicKey, advice str
 	if s.config.Shared != nil {
 		holder, restart = "the signer", "in the signer's home and restart the signer"
 	}
-	if status.WrongKey && status.Problem == "" {
+	// A wrong key has no record either, and that must not hide the cause.
+	if status.WrongKey && (status.Problem == "" || strings.Contains(status.Problem, recovery.LostRecord)) {
 		status.Problem = fmt.Sprintf("WRONG SIGNING KEY: %s has %v for %s, and %s does not, so it cannot sign there; "+
 			"restore that key to signing/ %s, %s", s.config.Genesis.Name, key, s.config.Validator, holder, restart, advice)
 	}

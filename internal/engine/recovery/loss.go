@@ -101,7 +101,7 @@ func (r *Recovery) Problem(h *height.Height, stalled, caughtUp bool) string {
 			wiped = append(wiped, member.Name)
 		}
 	}
-	problem := "this validator's record of its votes is lost or is a copy, so it signs only once over two thirds of the other validators' power has answered it"
+	problem := "this validator's " + LostRecord + ", so it signs only once over two thirds of the other validators' power has answered it"
 	if len(silent) > 0 {
 		problem += " (no answer from " + strings.Join(silent, ", ") + ")"
 	}
@@ -112,6 +112,9 @@ func (r *Recovery) Problem(h *height.Height, stalled, caughtUp bool) string {
 	return problem + "; if that can never be, see `harbor validator moved --help`"
 }
 
+// LostRecord is part of each problem that comes from a record in doubt.
+const LostRecord = "record of its votes is lost or is a copy"
+
 // standbyProblem does not speak of that command, since no ledger waits for a standby.
 func (r *Recovery) standbyProblem(h *height.Height, caughtUp bool) string {
 	hasWaited := r.Now().Since(r.startTime).Std() > pace.StalledAfter
@@ -119,7 +122,7 @@ func (r *Recovery) standbyProblem(h *height.Height, caughtUp bool) string {
 	if !r.Seat.Restart.AwaitsAnswers() || !hasWaited || !isLevel || r.Seat.Retired() {
 		return ""
 	}
-	return "this standby's record of its votes is lost or is a copy, and it has yet to get over that; until it has, it may be unable to sign if it gets a seat"
+	return "this standby's " + LostRecord + ", and it has yet to get over that; until it has, it may be unable to sign if it gets a seat"
 }
 
 // LostBlockProblem says so if a stalled height waits for a block that this validator lacks.
