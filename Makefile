@@ -14,6 +14,8 @@ SHA256    := $(if $(shell command -v sha256sum),sha256sum,shasum -a 256)
 # Property tests draw the same cases in every run, so that a result belongs to its commit. 0 draws fresh ones.
 export RAPID_SEED ?= 1
 
+YIELDING := -exec 'sh "$(CURDIR)/scripts/run-test.sh"'
+
 .PHONY: build demo test race vector modules planted witness model lint generate web web-check web-test dist clean
 
 # bin/harbor and bin/harbor-lab.
@@ -26,14 +28,14 @@ demo: build
 
 # No result is cached, since some tests build programs whose source the cache does not see.
 test:
-	$(VECTOR) go test -count=1 -timeout 20m ./...
+	$(VECTOR) go test $(YIELDING) -count=1 -timeout 20m ./...
 
 # The race detector needs a C compiler. -short leaves out the tests that start processes, and one of them follows.
 # It makes vector code forty times slower, so all but the last line run as a plain `go install` would.
 # SERIAL packages start no goroutine, and their tests would take a quarter of the time.
 SERIAL := /crosschain/(consumer|provider|transfer)$$|/witness/verdict$$|/sandbox/rewrite$$
 race:
-	go test -timeout 20m -race -short $$(go list ./... | grep -Ev '$(SERIAL)')
+	go test $(YIELDING) -timeout 20m -race -short $$(go list ./... | grep -Ev '$(SERIAL)')
 	go test -count=1 -timeout 20m -race -run Sharded ./cmd/harbor-lab
 	$(VECTOR) go test -timeout 20m -race -short ./chain ./internal/lanes/... ./internal/shorthash
 
@@ -49,7 +51,7 @@ vector:
 
 # What the sandbox needs beyond `make test`: fuzzing of its rewriter, and the same fuel on an emulated arm64.
 modules:
-	$(VECTOR) go test -run '^$$' -fuzz Rewrite -fuzztime 200000x ./internal/sandbox/rewrite
+	$(VECTOR) go test -run '^$$' -parallel 4 -fuzz Rewrite -fuzztime 200000x ./internal/sandbox/rewrite
 	$(VECTOR) go test -count=1 -timeout 1h -run Arm64 ./internal/sandbox -emulate
 
 # Each planted bug in a build of its own, which some seed of the simulator or of the cross-chain model must catch.

@@ -32,6 +32,9 @@ func TestEventsDoNotEndAtTheTipOfALedgerThatWentOn(t *testing.T) {
 
 	read := func(urls ...string) (reached uint64, failure error) {
 		quill := s.connect(s.freshProfile(), client.Options{}).Open("quill", 1, 1).At(urls...)
+		// A reader gives its own first look only a moment, and without an answer it stops at the start.
+		_, err := quill.Header(t.Context(), 0)
+		require.NoError(t, err)
 		for page, err := range quill.Events(t.Context(), client.EventFilter{}) {
 			reached, failure = max(reached, page.Cursor.Height), err
 		}

@@ -55,7 +55,8 @@ func (sh shell) each(stories map[string]func(shell)) {
 
 // command splits line at its spaces, and adds the words that hold some.
 func (sh shell) command(line string, words ...string) *exec.Cmd {
-	ctx, cancel := context.WithTimeout(sh.Context(), 2*patience)
+	// A follower or a relay runs for as long as its whole test.
+	ctx, cancel := context.WithTimeout(sh.Context(), 6*patience)
 	sh.Cleanup(cancel)
 	command := exec.CommandContext(ctx, filepath.Join(bin, "harbor"), append(strings.Fields(line), words...)...)
 	command.Env = append(os.Environ(), home.Variable+"="+string(sh.home))

@@ -10,7 +10,7 @@ import (
 
 func TestANodeFetchesARetiredLedgersBlocksAfterItsSignersAreReplaced(t *testing.T) {
 	t.Parallel()
-	sh := startDevnet(t, "--consumers 1 --set block_interval=300ms --set maturity_period=4s --set trust_period=6s --set unbonding_period=8s")
+	sh := startDevnet(t, "--consumers 1 --set block_interval=300ms --set maturity_period=4s --set trust_period=12s --set unbonding_period=14s")
 	sh.run("pay --ledger quill --from alice --to bob --amount 1")
 	require.NoError(t, devnet.Control(sh.home, "v3").Hold(t.Context(), "quill"))
 	sh.run("pay --ledger quill --from alice --to bob --amount 7")

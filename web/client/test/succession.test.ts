@@ -89,14 +89,15 @@ test("founders who have been paid cannot forge a receipt, at its own height or a
 });
 
 test("their true receipt verifies from the milestone above it", async () => {
-  const calls: string[] = [];
+  const calls: { url: string; page: string }[] = [];
   const counting: typeof fetch = (url, init) => {
-    calls.push(String(url));
+    if (String(url).endsWith("GetAncestors")) calls.push({ url: String(url), page: String(init?.body) });
     return fetch(url, init);
   };
   assert.deepEqual(await new Client(await freshProfile(), { fetch: counting }).verifyReceipt(genuine), genuine);
-  const pages = calls.filter((url) => url.endsWith("GetAncestors")).length;
-  assert.equal(pages, Math.ceil((1024 - genuine.height) / 512));
+  // If one node is slow with a page, others are asked for it too.
+  assert.equal(new Set(calls.map(({ page }) => page)).size, Math.ceil((1024 - genuine.height) / 512));
+  assert.equal(new Set(calls.map(({ url, page }) => url + page)).size, calls.length);
 });
 
 test("their true receipt verifies offline once either client has proven it, and a forged one does not", async () => {
