@@ -215,7 +215,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 
 ## Bugs
 
-Each `bug-*` file is listed once, without that prefix. Most are fixed. The README lists those that are [still open](../README.md#known-issues), and those that are [limits by design](../README.md#limits-by-design).
+Each `bug-*` file is listed once, without that prefix. Most are fixed. The manual lists those that are [still open](../docs/known-issues.md), and those that are [limits by design](../docs/known-issues.md#limits-by-design).
 
 ### Bugs: consensus and recovery
 

@@ -17,7 +17,7 @@ type Test interface {
 }
 
 // Expect ends a test with the assertions that the named bug breaks. The test is skipped while they
-// fail, and fails once they hold, so that a fix also takes the bug off the README's known issues.
+// fail, and fails once they hold, so that a fix also takes the bug off docs/known-issues.md.
 //
 // The set-up belongs before the call, where a failure still counts as one.
 func Expect(t Test, bug string, promise func(require.TestingT)) {
@@ -30,7 +30,7 @@ func Expect(t Test, bug string, promise func(require.TestingT)) {
 	}()
 	<-done
 	if len(broken) == 0 {
-		t.Fatalf("the known bug %s no longer shows: make this a plain test, and take it off the README's known issues", bug)
+		t.Fatalf("the known bug %s no longer shows: make this a plain test, and take it off docs/known-issues.md", bug)
 		return
 	}
 	t.Skipf("expected to fail, see journal/bug-%s.md: %s", bug, strings.Join(broken, "\n"))

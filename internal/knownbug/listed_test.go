@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestTheReadmeListsTheBugsThatTestsExpect(t *testing.T) {
+func TestTheManualListsTheBugsThatTestsExpect(t *testing.T) {
 	project := os.DirFS("../..")
 	note := func(bugs map[string]bool, pattern, text string) {
 		for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
@@ -30,11 +30,11 @@ func TestTheReadmeListsTheBugsThatTestsExpect(t *testing.T) {
 		note(expected, `todo: "journal/bug-([\w-]+)\.md"`, string(source))
 		return err
 	}))
-	readme, err := fs.ReadFile(project, "README.md")
+	page, err := fs.ReadFile(project, "docs/known-issues.md")
 	require.NoError(t, err)
-	_, section, found := strings.Cut(string(readme), "\n## Known issues\n")
+	_, section, found := strings.Cut(string(page), "\n## Open bugs\n")
 	require.True(t, found)
-	section, _, _ = strings.Cut(section, "\n#")
+	section, _, _ = strings.Cut(section, "\n## ")
 	note(listed, `journal/bug-(.+?)\.md`, section)
 	require.Equal(t, slices.Sorted(maps.Keys(expected)), slices.Sorted(maps.Keys(listed)))
 }
