@@ -51,6 +51,9 @@ A profile of one node, which came to 0.21 cores, shows where:
 
 Among 150 validators the third row all but vanishes. With 100 MB of the system's cache, a checkpoint's reads mostly do too.
 
+A second profile, of 60 s on a loaded machine with three of four validators up, came to 0.24 cores. Loading pages took 0.055, checkpoints 0.043 and admission 0.032.
+Across those, `fadvise` alone took 0.037 and hashing whole pages 0.029. So starting the reads uses nearly all of the 0.04 that the aim leaves. Only fewer reads can meet it.
+
 ### How to read
 
 This is the processor time of one random read of 3 KB, in µs.
@@ -100,6 +103,15 @@ The node has the page's deltas since then, apart from the page. So it applies it
 That needs no new message and no trust. It fails for a page of stubs, whose numbers no peer knows, and for a page that has changed and been rewritten since. The node then rebuilds as before.
 
 The first version hung on real processes and passed its unit test: it ran inside catching up, which gets no turn while the node has blocks of its own to replay.
+
+## Faults at every step
+
+The storage packages were already cut at every step, but a whole node met such faults only by chance. `pages_steps_test.go` in the simulator now strikes one validator of four
+at each open, write, flush, truncation, rename and removal of its pages. It does so during checkpoints, the move from snapshots to pages, and a sync after a wipe.
+The blow is a power cut that tears writes, a full disk or a failed flush, and another power cut follows it. The node must come back with every payment, and without rebuilding its pages.
+One more test damages a page, which peers must replace without a whole sync. None of them found a fault in the node.
+
+The first version struck the first change, then the second, and so on. Checkpoints differ in their number of changes, so one run never struck an open. Each kind is now counted by itself.
 
 ## Cold reads
 
