@@ -131,7 +131,7 @@ func (s *Search) hold(awaitsParts bool) (hold catchup.Hold) {
 	case awaitsParts, final != nil && h.Holds(final.Block):
 		hold.AfterClaim = longestWait
 	case h.IsHistory():
-	case s.fetch.isPromising(), s.copies > 0 && s.copies <= asksInVain+1:
+	case s.fetch.isPromising(), s.copies > 0 && s.copies <= asksInVain+1 && !s.Link.HasDropped(h):
 		hold.AfterClaim = longestWait
 	case h.Round.Block.IsBegun():
 		hold.AfterClaim = grace

@@ -64,10 +64,14 @@ func (l *Link) OnSpare(p *peerset.Peer) { p.SparedUntil = l.Uptime() + Patience 
 // OnAskedInVain takes a block that is still missing long after several peers were asked for it. If its leader has kept
 // it from everyone, the round is skipped, and Weigh undoes this.
 func (l *Link) OnAskedInVain(h *height.Height) {
-	if !l.Peers.IsPathBroken(h.Leader()) {
+	if !l.HasDropped(h) && !l.Peers.IsPathBroken(h.Leader()) {
 		l.thinUntil, l.late = h.Turn+thinTurns, h.Round.Position
 	}
 }
+
+// HasDropped reports whether parts of the block of h came while the node was too far behind to hold them. That the block is
+// missing then says nothing of the link.
+func (l *Link) HasDropped(h *height.Height) bool { return h.Number < l.partsFrom }
 
 // OnFetched takes a block that has come by its height. If that was quick, the link is not thin.
 func (l *Link) OnFetched() {
