@@ -229,7 +229,14 @@ func TestAValidatorReplacesALostSigningKeyWithOnlyItsOperatorsKey(t *testing.T) 
 	require.NoError(t, err)
 	config.PeerListen, config.APIListen = free[1].Peer, free[1].API
 	require.NoError(t, config.Save(spare.home))
-	spare.run("harbor validator rotate-key")
+	// Every block needs all three of the others now, so the ledger does stand still whenever one of them is late.
+	eventually(t, "the provider is seen to run without north", func() bool {
+		_, err := spare.try("harbor validator rotate-key")
+		if err != nil {
+			require.Regexp(t, "is not seen to make blocks without it|another host still signs", err.Error())
+		}
+		return err == nil
+	})
 	spare.run("harbor validator update")
 	spare.start("harbor validator run")
 	spare.run("harbor validator status --wait " + patience.String())

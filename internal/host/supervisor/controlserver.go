@@ -72,7 +72,7 @@ func (s *supervisor) listenForControl(ctx context.Context, tasks *sync.WaitGroup
 	})
 	server := &http.Server{
 		BaseContext: func(net.Listener) context.Context { return ctx },
-		Handler:     routes, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 5 * time.Second, MaxHeaderBytes: 4 << 10,
+		Handler:     routes, ReadHeaderTimeout: time.Minute, IdleTimeout: 5 * time.Second, MaxHeaderBytes: 4 << 10,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, c)
 		},
