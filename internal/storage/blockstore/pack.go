@@ -132,7 +132,8 @@ func (p *packer) addTx(tx, result []byte, isFirst bool) bool {
 
 func (p *packer) addSender(signer chain.Signer) {
 	key := signer.Key
-	place := placeOf(&p.senders, &p.accounts.Senders, key, binary.LittleEndian.Uint64(key[8:]))
+	// Shared accounts begin alike.
+	place := placeOf(&p.senders, &p.accounts.Senders, key, binary.LittleEndian.Uint64(key[:])^binary.LittleEndian.Uint64(key[8:]))
 	if place == len(p.addresses) {
 		p.addresses = append(p.addresses, key.Address())
 	}
