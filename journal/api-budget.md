@@ -122,3 +122,32 @@ failed, and was not traced. We took it that a burst came in faster than its requ
 
 A caller that shares its address with more connections than the node has places cannot be told from them, so its first try may fail.
 That is why the flood in the tests has 2,000 connections, and not 2,500.
+
+## The fine points in release 0.4.0
+
+A node has 96 MiB for all its callers. That is room for about 1,000 connections with a stream each, or for one caller with 300,000 transactions in flight.
+At 2,000 transactions a second its process stays under 300 MiB whatever callers do, unless its state or its blocks are very large.
+
+One caller may use all of that while nobody else needs it. When memory or connections run out, the host that holds the most gives way. The node closes one of its
+connections, and prefers one that is stuck or idle. If that connection is the one asking for more, it gets `resource_exhausted` or `pool_full`, and a new one gets a 503.
+
+A host is an IPv4 address or an IPv6 /64. **Callers behind one proxy count as one host, so a proxy must limit its clients itself.** Loopback may hold a quarter of each limit
+before it counts, so that no crowd shuts out the validator's relay. A host that opens more connections than the node has places finds some closed unanswered.
+
+Consensus comes before callers, who together get half of the node's cores and two at most. When they want more they wait, and the host that has lately used least goes first.
+A saved transaction earns its connection extra time, and one that leaves the pool unsaved costs it time. Receipts never wait.
+
+A host takes turns with the others, and a connection with its host's others, for two workers that read blocks or state. Relays have two more, and so have calls that read old receipts. A message has at most 4,096 outcomes, and an error's text 1 KiB. Eight scrapes of `/metrics` run at once.
+
+A node refuses a transaction with `pool_full` for these causes:
+
+| Cause | When it passes |
+| --- | --- |
+| The next blocks are full, or the sender has its share of the node's room | As blocks are saved |
+| The transaction might expire before its turn comes. On a full ledger it needs about 10 s of life | As blocks are saved, or if you sign it with a later expiry |
+| There is a fee, and the sender's balance does not cover the fees and amounts of all its transactions that wait at this node | When those are saved. A payment above the whole balance counts only for its fee, and is saved as failed |
+| Hundreds of this node's transactions have lately left its pool unsaved, so it limits each sender to 64, plus four times as many as that sender had in the last block | Within 120 blocks. A sender whose transactions are saved has room for 5,000 after three blocks |
+| The call awaits too many outcomes | As they arrive |
+
+Set `backlog` on a `Watch` or `Pipeline` request whose transactions are already late, as the Go client does after 2 s. Fresh transactions then go first, so your backlog does not delay everyone.
+You gain too: a node keeps some room for the backlog alone, and a block gives it at least an eighth as much as fresh transactions take.

@@ -9,7 +9,7 @@ A node that lags and a ledger that has stopped gave the client the same evidence
 Five of those bugs' entries record a fix that was undone because it broke the other case.
 
 [The proof of standing](proof-of-standing.md) gives the client different evidence. This entry is about when the client asks for it.
-[The manual](../docs/api.md#what-needs-a-ledgers-standing) has the resulting table.
+[The manual](../docs/api.md#what-needs-a-ledgers-standing) has the outcome.
 
 ## Who can say that a ledger has not been taken over
 
@@ -96,3 +96,37 @@ Connect gave a proxy's 429 the same code as a refused connection, so one answer 
 
 The default maximum fee allowed for 1 KiB of new state, and twice the operation's bytes. An address is 20 bytes, and can add an account, an item and an index entry, of over 64 bytes each.
 It now allows for 4 KiB, and 32 times the bytes. The ledger charges only for what is added, so this raises a limit and no fee. An operation that creates much from a small count still needs `MaxFee`.
+
+## The rules in release 0.4.0
+
+| Call | What it proves | Without the proof |
+| --- | --- | --- |
+| `Header`, `Blocks`, and `Query` on a running ledger | Nothing about later blocks | |
+| `Query` once the block's lease has ended, by the client's clock or the node's | That the provider has not ended the ledger at an earlier block | `ErrUnknownStanding` |
+| The end of `Events` and `History`, and refusing a cursor | The newest block, by a nonce that is drawn after the call began | `ErrUnknownStanding`, after the pages that it could verify |
+| Each page of `Events` and `History` | That no takeover has undone the page | The same. A follower waits, and `History` ends with `ErrUnchecked` |
+| A success from `Send`, `Transaction`, `CheckKept` or `VerifyReceiptAnew` | That no takeover has undone it | `ErrUnchecked` |
+| `Client.Ledger` with a name | Nothing, if a recent block of the provider shows that the ledger runs. Otherwise, that the name has not passed on | An error. If no node proves anything, a remembered name still serves for signing |
+| A header whose signers have been replaced | The provider's newest horizon, unless the header is linked to a newer one | An error |
+
+There are three ways to prove that a consumer has not been taken over, and the first that succeeds decides:
+
+1. The client holds a receipt for a transaction that this process has just signed. So a payment makes no further call.
+2. The consumer is Running, and its lease has not ended. The provider retires a ledger only well after that, so a consumer stays usable while the provider is down.
+3. The provider's newest block shows no successor.
+
+The client keeps such a proof, and the provider's horizon, for 10 s, or for the network's `maturity_period` if that is shorter. A reader renews it in the background. A proof that is under way outlasts the caller's
+context, so a program whose deadlines are shorter than a block is served at its next call. The end of a reader cannot be kept, so give `Events` at least three block intervals.
+
+Nodes of release 0.3.0 prove no standing. Until a ledger is on version 5 of the rules, the client takes the highest block at which such a node answers
+a query, if that is not below the ledger's tip, and calls `Options.Unproven`. It never refuses a cursor on that word, and never takes it for the height of a takeover.
+
+An answer is proven at its height, which may not be the newest. The client takes none below the highest that it has seen, unless the provider has recorded an earlier end.
+It asks two more nodes if an answer's time is over 5 s from its clock.
+
+A series ends with a check for a takeover, which may outlast its context by 5 s. After `*Undone`, the receipts are those that the successor has.
+After `ErrUnchecked`, the last success comes back as undecided. Send it again: if it succeeds, the earlier receipts count too, and if it gives `*Undone`, ask `CheckKept` about them.
+
+When a transaction has no outcome and no new blocks come, the client asks the provider whether the ledger is retired. If so, `Transaction` does not
+wait. Unless [the provider has recorded the ledger's last block](../docs/cross-chain.md#a-retired-ledgers-last-transactions), it sets `Retired` beside the status `unknown`. A send that is past its expiry ends at once, with a `*Retired` as the
+cause of its `*Undecided`. The errors of `Sign` and `Send` name the retirement too.

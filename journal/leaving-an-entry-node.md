@@ -103,3 +103,18 @@ The chain of 36,000, sent while a ledger of four validators was killed for 12 s:
   now ends once most nodes are back, and that second is under 1.3 s.
 - **That a fixed second was enough before a new connection.** By reading: a link that needs longer to connect, or to carry
   one large request, would never have got through. That wait now doubles, except for a bare probe on a measured path.
+
+## The waits in release 0.4.0
+
+A transaction is sent through another node in these cases:
+
+| If the entry node | The client leaves it |
+| --- | --- |
+| Closes the stream, or says that it is catching up | At once |
+| Says that it is `stranded` | If another node works |
+| Does not answer a request | After its measured round trip and 200 ms, or after 500 ms on first contact |
+| Falls silent while it holds transactions | After 500 ms |
+| Is two blocks and 1.5 s behind a block that another node has proven | At its next message |
+| Seems well, but holds a transaction for 2 to 3 s while three blocks pass | For that transaction only. A node that is bringing receipts of older ones gets 20 s |
+
+A node whose round trips vary gets up to 1.5 s to answer. Transactions move in the order in which they were sent, and a failed node is tried again about twice a second.

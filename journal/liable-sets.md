@@ -83,3 +83,12 @@ a recent header. So a profile now stores the block's time beside its height, and
 - A validator whose checkpoint and blocks have both expired cannot tell a fork from a network that stood still, and a
   network must be able to resume. It warns and goes on. Followers and empty disks refuse.
 - The simulator's nodes have no checkpoint, so it plays none of this.
+
+## What an old header costs
+
+That takes three calls and at most 300 KB. A block from before its ledger moved to version 2 takes one more call
+for each 512 blocks between it and the move. Nodes keep headers when they prune, and one that starts from a
+snapshot fetches them. Only headers that every node pruned under release 0.1.0 are gone.
+
+An old receipt may need nodes to prove its block. The profile then keeps the block's hash in `proven_blocks`, so that the receipt verifies offline.
+`VerifyReceiptAnew` first brings the checkpoint up to date, so that the hash is kept for later checkpoints too. `former_ledgers` lists ledgers whose names have passed on.

@@ -99,3 +99,8 @@ The node grows so that both clients can lose their guesses. None of the new dura
 [The earlier entry](bug-provider-cursor-skips-deposits.md) showed that no node can both serve a consumer's cursor without an id and refuse a provider's.
 It kept the old cursors working, at the price of skipped deposits. `StreamEvents` now refuses both. A caller adds one field once, and the refusal names it.
 The start needs no id, since it skips nothing. Two of the project's own callers sent such cursors: the explorer and the witness.
+
+## During an upgrade from 0.3.0
+
+During an upgrade from 0.3.0, the call may fail with `unimplemented`. A node of 0.3.0 always answers so. One upgraded validator is enough to prove Running, for itself and for
+the upgraded followers that link to it. Stopped needs a quorum that has upgraded.
