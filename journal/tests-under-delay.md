@@ -38,6 +38,33 @@ to sign again. A key that the operator had destroyed was written back.
 
 `consumer export` had the same fault. It gave the provider 3 s, and then called a retired ledger's last state not final. It now has the client's usual patience.
 
+## What delays found
+
+A script then ran the tests and stopped their processes with SIGSTOP: a fifth to two fifths of the programs for up to 5 s as they started,
+and random ones or all at once every few seconds. These failed:
+
+| Test | Cause | Cure |
+| --- | --- | --- |
+| An altered checkpoint | `devnet up` gives up on a faulty devnet and stops it, which raced the test | Five such tests start the supervisors themselves |
+| A wrong signing key | A wrong key has no record of votes. After 4 s the status named only the missing record | The wrong key comes first |
+| A dead consumer | The injected double-sign was never recorded. Most likely it came after the few heights that nodes watch, which pass in under 2 s at 200 ms a block | The test offends again if the votes were late or missed a peer |
+| A lost key | With one of four validators gone, one more that is late stops the ledger, and `rotate-key` rightly refuses | The test asks again after that refusal |
+| An exchange across a takeover | The harness killed its follower of events after 3 minutes | 9 minutes |
+| A retired ledger's last blocks | A payment raced a lease of 6 s | 12 s |
+| The explorer's outages | Another validator was held up too, so the page did not say exactly "v3 is back" | Others may be named if a node has called them absent |
+| Events at a retired ledger's tip | A reader's first look gets 1.2 s | The test looks first |
+| Two exams | Hosts had 5 s to prepare, and missed the start by under a second | 10 s |
+| A devnet's start | A supervisor's control port hung up, most likely because the request took over 5 s to arrive | It waits a minute. The number of connections is bounded anyway |
+
+## What is left
+
+- **A flood of half-sent requests delays honest callers on the same host.** With no injected delay, 15 of 50 waited 4 to 9 s and the rest under 1 s.
+  The lobby serves both ends of a host's line, and the flood's new connections push a caller into the middle. With delays, one caller gave up
+  after 25 s, and `TestNoFloodTakesMuchMoreThanTheBudgetOrShutsOutAnHonestCaller` failed. Nothing was changed.
+- **Starvation.** With several suites at once on four cores, at a load of 100 to 280, about 25 more tests failed. Most ran into the client's patience of 10 s.
+  The rest were not traced. The full checks are far lighter than that on 32 cores, so the cure was to flatten their peak:
+  the packages that only compute now run under `nice`, and the sandbox's fuzzer has four workers. What that gains was not measured.
+
 ## Seeds
 
 The property tests of 22 packages and four scenarios drew fresh seeds in every run, so the same commit could pass and then fail.

@@ -91,7 +91,7 @@ func TestAnExamRunsFromLayoutToReport(t *testing.T) {
 	refused(t, h.home(0), "profile cpu --duration 1h", "at most 10m")
 	refused(t, h.home(0), "profile heap --ledger tessel", "no node of tessel")
 
-	must[any](t, h.home(proctor), "exam", "start", "--after", "5s")
+	must[any](t, h.home(proctor), "exam", "start", "--after", "10s")
 	refused(t, h.home(proctor), "exam start", "begun already")
 	must[any](t, h.home(proctor), "exam", "await", "finished")
 	h.sitting.Wait()
@@ -125,7 +125,7 @@ func TestAnExamSendsABurstAndKeepsTheOtherLedgersApart(t *testing.T) {
 		h.sit(t, i, "--rate 30 --burst 90 --phases burst:2s,rest:1s")
 	}
 	must[any](t, h.home(proctor), "exam", "await", "ready", "--within", "5m")
-	must[any](t, h.home(proctor), "exam", "start", "--after", "5s")
+	must[any](t, h.home(proctor), "exam", "start", "--after", "10s")
 	h.sitting.Wait()
 	require.Zero(t, h.failures)
 	report := must[exam.Report](t, h.home(proctor), "exam", "report", filepath.Join(h.folder, "out"))

@@ -26,7 +26,11 @@ func TestValidatorsAreToldToVoteOutADeadConsumerWhichFreesWithdrawalsAndSparesNo
 
 	// Quill records an offence that no relay carries, and stops for good. The offender takes its stake out.
 	s.run("harbor-lab fault relay-stop")
-	s.run("harbor-lab fault double-sign --validator v3 --ledger quill")
+	// Nodes look for conflicts only among their last few heights, and those pass in under 2 s here.
+	eventually(t, "the two votes come in time", func() bool {
+		offence := ask[struct{ Height, Peers uint64 }](s, "harbor-lab fault double-sign --validator v3 --ledger quill")
+		return offence.Peers == 3 && max(s.report("v0", 1).Height, s.report("v1", 1).Height) <= offence.Height+5
+	})
 	eventually(t, "quill records it", func() bool {
 		newest, err := quill.GetHeader(t.Context(), &harborv1.GetHeaderRequest{})
 		return err == nil && newest.GetBlock().GetHeader().GetLog().GetLength() > 0
