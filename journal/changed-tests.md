@@ -129,3 +129,19 @@ With 5,000 such ports it failed 6 times of 30. It now takes another block in tha
 
 "The rows of a slash add up to the loss" summed every amount in the slash's block. It failed once with 50,501 for 50,500, when a fee of 1 from an earlier test reached the provider in that block. The page was right.
 The sum now leaves out rows of a transfer's arrival, and still takes every other.
+
+## Tests that ran into injected delays
+
+[Delays](tests-under-delay.md#what-delays-found) changed these three, and a reader who had not written the changes (a model) compared them with the old tests.
+
+| Test | Change | Why nothing was lost |
+| --- | --- | --- |
+| The two exams of `cmd/harbor-lab` | They start 10 s after the order, not 5 s | That time passes before the first phase. The load, the faults and every count are the same |
+| A dead consumer | The validator offends again if its two votes may have come too late | Votes that surely came in time must still be recorded, and the slash must still be 5%, once. The first version could repeat for ever on a slow machine, so a recorded offence now ends the repeats too |
+
+Two older changes were questioned, and both follow a decision about the product:
+
+- The test of a lost signing key no longer sees `rotate-key` refuse, because the command now allows the harmless case.
+  `TestALostKeyIsNotReplacedWhileALedgerWaitsForIt` demands the refusal in both harmful ones.
+- `TestAQuorumThatLosesItsRecordsWhileNoVoteGetsThroughWaitsForAnOperator` demands a wait that was once listed as a bug. [No rule can end that wait safely](bug-new-disks-in-a-halt-with-votes.md#why-no-rule-mends-it),
+  and the known issues list it as a limit. The part that could be mended has its own test, which demands that the validators recover.

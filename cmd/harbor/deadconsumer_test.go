@@ -26,15 +26,17 @@ func TestValidatorsAreToldToVoteOutADeadConsumerWhichFreesWithdrawalsAndSparesNo
 
 	// Quill records an offence that no relay carries, and stops for good. The offender takes its stake out.
 	s.run("harbor-lab fault relay-stop")
-	// Nodes look for conflicts only among their last few heights, and those pass in under 2 s here.
-	eventually(t, "the two votes come in time", func() bool {
-		offence := ask[struct{ Height, Peers uint64 }](s, "harbor-lab fault double-sign --validator v3 --ledger quill")
-		return offence.Peers == 3 && max(s.report("v0", 1).Height, s.report("v1", 1).Height) <= offence.Height+5
-	})
-	eventually(t, "quill records it", func() bool {
+	isRecorded := func() bool {
 		newest, err := quill.GetHeader(t.Context(), &harborv1.GetHeaderRequest{})
 		return err == nil && newest.GetBlock().GetHeader().GetLog().GetLength() > 0
+	}
+	// Nodes look for conflicts only among their last few heights, and those pass in under 2 s here.
+	// Votes that were surely in time must be recorded. Others are no test of the nodes, so v3 offends again.
+	eventually(t, "the two votes come in time", func() bool {
+		offence := ask[struct{ Height, Peers uint64 }](s, "harbor-lab fault double-sign --validator v3 --ledger quill")
+		return offence.Peers == 3 && max(s.report("v0", 1).Height, s.report("v1", 1).Height) <= offence.Height+5 || isRecorded()
 	})
+	eventually(t, "quill records it", isRecorded)
 	s.run("harbor validator hold v2 --ledger quill")
 	s.run("harbor validator hold v3 --ledger quill")
 	s.run(fmt.Sprint("harbor stake undelegate --from v3 --validator v3 --amount ", devnet.EvenStake))
