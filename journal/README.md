@@ -165,6 +165,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [free-room-in-fragments](free-room-in-fragments.md) | Free disk space is counted in the file system's fragments |
 | [rules-version](rules-version.md) | Each ledger moves to new rules by itself, once a quorum has them |
 | [planned-restart](planned-restart.md) | A release that changes the links needs a restart of all validators at an agreed time |
+| [changes-by-release](changes-by-release.md) | Every change of behaviour in each release, which the changelog and the steps for upgrading only summarize |
 | [old-programs-dropped](old-programs-dropped.md) | Peers of releases 0.1 and 0.2 are dropped, though their data still opens |
 
 ### Processor time

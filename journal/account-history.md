@@ -55,3 +55,16 @@ At level 3 a damaged file is 67,000 blocks, or five minutes of indexing. At leve
 one line before the period and its opposite after, and every balance in the statement would be wrong. Nodes keep no past state, so the client reads on to the newest block before it prints anything.
 
 **`events --trust-index`** asks the index for heights, and then reads those blocks whole. So its lines have cursors, which those of `history` cannot.
+
+## What a history proves
+
+The first line is the `opening_balance`. Each later one is an event, with the `balance` after it in the ledger's own currency.
+A successor's history starts from what it took over, so ask for its predecessor by id.
+
+The command fails if a line is missing or a takeover has undone one. To prove that none is missing, it reads every block, which takes minutes for each day of a loaded ledger.
+With your own node, `--trust-index` reads only the blocks that name the account. A node could then leave out lines that cancel each other, or are in another currency.
+`events --account` takes that flag too, and there a node could leave out any line.
+
+A day starts at midnight in UTC; a time names its zone, as in `2027-01-31T09:30:00+01:00`. The period ends just before `--until`. Neither command reads a block before `--since`.
+The opening balance is then the one at `--since`. `history` works it out from today's, so it first reads on to the newest block. With `--trust-index`, that balance rests on the node's word.
+In Go, these are `client.Statement` and the `Period` of an `EventFilter`.

@@ -68,3 +68,70 @@ that was busy with other work, and leaves out signatures and the commit.
 A profile of `give` puts most of the time in walking and rehashing the tree. Two of its three writes keep the
 index by owner. The index stays, because without it no proof could show that a list of an owner's items is
 complete.
+
+## The rules of the built-in items and loans
+
+An item's id is used once, even after a burn. Anyone may mint, so check an item's `minter`. An item has up to 16 attributes, which
+never change. An attribute's name has up to 32 bytes, and its value up to 128. A purchase succeeds only at the
+stated price, and if several buyers race, one wins. `item cancel`, or any change of owner, ends an offer.
+
+| Term, set at launch | Default | Meaning |
+| --- | --- | --- |
+| `--loan-limit` | 50% | The share of a deposit that may be owed |
+| `--interest-rate` | 0% | Simple yearly interest by block time, rounded up at each change, and paid to the launcher |
+| `--liquidation-bonus` | 5% | What a liquidator gains |
+
+`repay` takes interest first, and never more than is owed. When interest takes a debt past its limit, anyone may run
+`loan liquidate --borrower alice`. The liquidator repays the debt, and takes the same amount plus the bonus from alice's
+deposit. A debt never grows past its deposit. Deposits earn nothing.
+
+## Corners of the interface
+
+`Init` runs once, when `consumer launch` builds the ledger's first state. It gets the JSON of `--init`, or of the file that `--init @settings.json` names.
+An unknown field is refused, and so is the launch if `Init` returns an error.
+
+`Sender` is the launcher, and the accounts of `--fund` have their funds. The ledger has no id, height or time yet, so those are zero, and events are dropped.
+A launch from `--state` does not run `Init` again.
+
+If your program has several applications, give each its own package. A collection belongs to the application whose operations or queries
+are declared in the same package, or else in the nearest package above it. If there is none, it counts for all of your applications.
+
+For an escrow, `chain.ReservedAddress` gives an account that has no key. Name it in the application's `IsKeyless`, as the example does,
+so that no user can lose funds by paying it. A launch cannot `--fund` it either, unless `IsKeyless` is false for it while `View.Height` is 0.
+
+Each mark on an operation, such as `.Since(2)` or `.Vital()`, returns the marked operation. On another package's, such as `payments.Pay`, that is a copy,
+so list what it returns in `Operations`.
+
+The application's `OnArrival` runs when a transfer is in its recipient's account, after the block's transactions. It gets the
+origin, the sender, the asset and a memo. Anyone can send any asset to any account, so check `To` and `Asset`. If it returns an
+error or panics, all is undone and the funds go back. `OnReturn` runs when a transfer from your ledger is back, and cannot refuse it.
+Each may do 1,000 units of work. A transfer to an account that your `IsKeyless` names goes back, unless `OnArrival` moves the funds on.
+`IsKeyless` affects what a block does, so on a running ledger change it only with a new version, behind a check of `View.Version`.
+
+On a full ledger, a transaction that adds to the state fails. If that would keep users from taking their funds out, mark the
+operation `.Vital()`. What a vital operation adds is neither refused nor priced, so the operation itself must keep it bounded. When one call of it
+could be repeated without end, have the handler call `c.WaiveVital()`, and that transaction is limited and priced like any other.
+
+## A native program's versions, loops and crashes
+
+1. Raise `Version`. Put each change of behaviour behind `if c.Version >= 2`, and mark each new operation
+   with `.Since(2)`. To let users send a closed currency away, also mark the operation that pays `.FreeingFundsSince(2)`.
+2. Never change the type of a stored value or of an operation's arguments. Add a collection or an
+   operation instead. A query has no version, so it must read the state of all of them.
+3. Validators install the new program while the ledger runs, and then vote:
+   `auction consumer upgrade bazaar --version 2 --from v0`. A node that lacks the version stops cleanly
+   when it comes into force.
+
+A program that is older than the ledger's version would misread the state, so its queries fail with `client.ErrOutdated`. A Go client checks that for the applications in its
+`Options.Applications`. For any other query of a ledger past version 1, it checks only that the node's own answer agrees.
+
+| Mistake | Result |
+| --- | --- |
+| A handler loops for ever | Your ledger stops, but no other. After 5 s, the log and `harbor status` name the handler |
+| A handler recurses for ever | The node dies at 512 MiB of stack, restarts, and refuses that one transaction. In `EveryBlock` or `OnArrival`, the ledger stops. A final block gets twice the stack, so that it can be replayed |
+| A query loops for ever | The node gives up after 5 s, and refuses that query from then on. The loop keeps up to two cores busy until a restart |
+| A query crashes | Only that call fails, and the node logs its stack |
+| A marshaler crashes while a saved transaction is shown | That operation's arguments are left out. So are all that remain after 1 s, or 10 s in `tx show` |
+
+Queries and marshalers run in a child process of the node. There a stack may take 64 MiB, each read takes about 30 µs, and what you print is dropped.
+A node runs three calls of your queries at once, and two of any one query.

@@ -84,3 +84,45 @@ And a runtime that guards memory by its pages would drop the check of bounds fro
 The bound is measured, and not proven: it covers only the modules that were thought of. A processor with a smaller second-level cache, or slow subnormal floats, will be slower. A read of a state on disk is priced as natively.
 
 A whole block of such transactions takes over a second, and a query could take 0.2 s.
+
+## The prices and limits in full
+
+| Part | Limit in work | In fuel |
+| --- | --- | --- |
+| A transaction, with its checks, `IsKeyless` and `CheckMove` | 4,000 | 10 million |
+| The check of one operation: decoding, `Check` and `Touching` | 500 | 1.25 million |
+| The checks of a whole transaction | 2,000 | 5 million |
+| `Spending` | 250 | 625,000 |
+| `OnArrival` or `OnReturn` | 1,000 | 2.5 million |
+| `Init` or `EveryBlock` | 20,000 | 50 million |
+| A query, which gets four times the fuel for its work | 20,000 | 200 million |
+| `main`, with the initializers of all packages | | 4,000 million |
+
+Prices are set so that even hostile code can make a unit of fuel last only about a nanosecond. Most instructions cost 1, a load from memory 3 or 28, and a call 100.
+Each call of a handler also pays for what it touches, since a processor may have to fetch all of that from memory:
+
+| A call pays for each | Fuel | Past this much, each costs 16,000 more |
+| --- | --- | --- |
+| 512 bytes that it reads | 1,500 | 320 KiB |
+| KiB that it writes | 500 | 1 MiB |
+| Piece of code that it runs, which is a function or up to 1 KiB of one | 300 | 1,024 pieces |
+
+That is most of a small handler's cost, so a transaction of 16 operations has room only for light ones. Sixteen purchases of an item only just fit.
+
+| Your code | In a module |
+| --- | --- |
+| Loops or sleeps without end | The transaction fails with `too_much_work`, and pays its fee |
+| Nests over about 1,900 calls, or fewer of long functions | It fails with `application_panic`, and pays |
+| Runs out of its 16 MiB, deadlocks or exits | The same. Nothing is collected during a call, so all that it allocates counts |
+| Reads over about 600 KiB of its memory in one transaction, or calls `runtime.GC` | It fails with `too_much_work`, and pays |
+| Does one of those in `Check` | Nodes refuse the transaction |
+| Does one in `Touching` or `Spending` | The hint is lost. The transaction pays for the fuel of `Touching` |
+| Changes a global variable | The next call sees the old value |
+| Reads the clock or randomness, or walks a Go map | Every node gets the same answer, and anyone can predict it |
+| Opens a file or a socket | It gets an error |
+| Reads the state, the height or the time in `Touching` | They are empty or zero. `Sender` is a placeholder, which works only as a part of a key |
+| Reads the text of an error from `Transfer` or the like | It gets only the failure's code, so `errors.Is` works as before |
+| Recovers from running out of work, or from writing too large an entry | It cannot |
+
+A module is refused if it is over 16 MiB, has over 20,000 functions or one over 256 KiB, uses vector or thread instructions, or imports something that Harbor
+lacks. `consumer launch`, `upgrade` and `approve` also refuse one whose compiling takes over 30 s of processor time, or 1 GiB. The message names the limit. The example is 7.3 MB, and compiles in about 4 s.

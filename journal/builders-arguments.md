@@ -48,3 +48,30 @@ A vault can ask nobody. Its output says `unchecked`, and `harbor tx send` checks
 **Not covered.** Where one node's word is taken, a liar can let a user's mistake through, as 0.3.0 always did.
  `Operation.With` in a Go program is not checked.
 Nor are TypeScript bytes that were signed offline and stored without their mark.
+
+## The rules as they stand
+
+- A field has the name in its `json` tag. It is required, unless it is a pointer or its tag says `omitempty` or `omitzero`.
+  Mark in that way every field that users may leave out, such as the start of a query's first page.
+- A missing or unknown field, a value of the wrong type and one over its `max` are refused before anything is signed, with a
+  message that names the field. Your `Check` runs on the node.
+- Clients know how to write the addresses, times, durations, percentages and hashes of package `chain`.
+- A list of name and value pairs whose `MarshalJSON` writes an object is described as a map, in order of name.
+  An item's attributes are one.
+
+| Your argument's type has | Users without your code write |
+| --- | --- |
+| An `UnmarshalText` | The underlying value |
+| An `UnmarshalText`, and is a slice of bytes | The underlying value in a wrapper, as in `{"encoded": "q80="}` |
+| An `UnmarshalJSON`, and is a number, a string or a boolean | The same wrapper, as in `{"encoded": 1250}`. Without it, `12` could be dollars to one program and cents to another |
+| An `UnmarshalJSON`, and is a struct, an array or a slice | Nothing: nodes and `apptest` refuse the application. Only `json.RawMessage` and lists of name and value pairs are allowed |
+
+The last rule exists because Go's JSON package fits any list to an array. It would read `[40, 35]` as the three shares 40, 35 and 0, and the
+user would sign that. For the same reason, the `UnmarshalJSON` of a number or a string is never given a list or an object. Put rules about a whole struct in its
+`Check` method. For a field with a default, use a pointer, and apply the default in the handler.
+
+`harbor` takes wrappers too. If an operation's JSON has one anywhere, none of your code reads that JSON, and every value in it must be the underlying one.
+
+If your `sell` takes other arguments, `harbor item sell` refuses to sign, and tells the user to use `harbor tx call`. TypeScript's `items.sell` is refused in the same way.
+Both check against the description that validators have signed. If the user's profile reaches too few of them, as behind a proxy, they take one node's description.
+A command that signs offline cannot check. It marks its output `unchecked`, and `harbor tx send` checks that file before it sends it.

@@ -130,3 +130,36 @@ After `ErrUnchecked`, the last success comes back as undecided. Send it again: i
 When a transaction has no outcome and no new blocks come, the client asks the provider whether the ledger is retired. If so, `Transaction` does not
 wait. Unless [the provider has recorded the ledger's last block](../docs/cross-chain.md#a-retired-ledgers-last-transactions), it sets `Retired` beside the status `unknown`. A send that is past its expiry ends at once, with a `*Retired` as the
 cause of its `*Undecided`. The errors of `Sign` and `Send` name the retirement too.
+
+## What each command proves
+
+| Command | What it has proven | If no proof comes |
+| --- | --- | --- |
+| `events`, `history` | It has listed everything that was saved before it started | It prints what it can verify, and then fails |
+| `events --after` | A cursor that it refuses is really past the newest block | It reports an outage. Keep your cursor |
+| `tx show`, `tx send`, `receipt verify` | No takeover has undone the payment | The payment is `unchecked` |
+| `balance` and other queries, only on a halted or retired ledger | No vote has undone the block that gave the answer | It fails. Ask again once the provider answers |
+
+`pay` needs no extra wait, because the receipt for a transaction that it has just signed is such a proof. No proof can come while a third of the
+ledger's validators are down, or while every node that you reach is behind. A wrong clock changes none of these answers.
+
+While a ledger's nodes still run release 0.3.0, they cannot give the proof. Commands then take the nodes' word, and say so on standard error.
+
+Name the right ledger, because any other calls the transaction `expired`. Before `tx show` says so, it looks on the other ledgers, unless you pass `--node`. It fails if the transaction is there,
+if it may be on a predecessor or an earlier ledger of that name, or if the provider cannot list the ledgers. It names any unrelated ledger that did not answer, in `unchecked_ledger_ids`.
+`tx send` always goes to the ledger that the file was signed for.
+
+A retired ledger's last transactions stay `unknown` until the provider has recorded its last block.
+Meanwhile `absent_through` gives the height up to which no block holds them.
+
+After a minute of blocks without an event, `--after` and `--follow` print a JSON line of kind `reader:progress`, which is there only for its cursor.
+So a quiet account's reader can resume at nodes that prune old blocks.
+
+| Cause | Next step |
+| --- | --- |
+| The cursor is from a ledger with another currency, or the name that you follow has passed to one | Ask for the old ledger by its id. The new one is another asset |
+| The cursor has no id and is not the start, such as `12:3`. The provider's cursors had none before 0.3.0 | Add `@` and the id of the ledger that it came from, as in `12:3@0` for the provider |
+| Nothing proves which block is the newest | Keep the events and cursors that it printed, and try again |
+| The ledger makes no blocks, and the provider does not say whether it was taken over | Try again. `--follow` waits |
+| No node serves the retired ledger's last blocks | Start one; `--follow` waits. Validators run a retired ledger until a new one needs its ports |
+| The ledger was ended or taken over before the cursor | Take back what you credited after that block, and go on from the cursor in the message |

@@ -51,3 +51,22 @@ One path thus serves a ledger that was launched from a module and one that moves
 - Processor time, the disk and the number of processes have no limit, and the limit on memory is for each process. A control group would bound them all, but needs `Delegate=` and a change of the service's protections.
 - A follower that is a builder's own native program is not confined. Its user starts that program directly, so no code of Harbor's runs first.
 - The service's new lines were checked against `systemd-analyze syscall-filter`, and not run under systemd. arm64 only compiles.
+
+## What a confined node can do
+
+| A confined node can | It cannot |
+| --- | --- |
+| Read and write its own ledger's data | Open your keys, the signer's record, the control token or another ledger's data |
+| Read the system's files, such as `/usr`, `/opt` and `/etc`, and the network's public files | Read or change any other file |
+| Listen on its own two ports, and connect to any host | Take another ledger's port, or use a local socket |
+| Ask the signer for its own ledger's votes | Signal or inspect another process |
+| Use 4 GiB of memory | |
+
+Your home stays closed wherever it is, and so does anything that it links to. But any other copy of a key under `/etc`, `/opt` or `/usr` is readable, so keep backups elsewhere.
+
+This needs Linux 6.12 or later with Landlock, and no privilege. Elsewhere the supervisor warns as it starts, and runs no builder's code until you set `unconfined = true`.
+Decide that before such a ledger launches, since missing its blocks counts as downtime. A follower that you start with `node run` is confined once its ledger runs a module. A builder's own program that you start is not, so give it a home without keys.
+
+- On your host, that program can keep the processors busy, fill the disk, and start further processes that each have their own 4 GiB. It can reach whatever your network lets it.
+- If a quorum runs it, it decides what the ledger's blocks say. It can then take all funds on that ledger, also those from other ledgers. It can hold up withdrawals until the ledger is voted out,
+  and report honest validators as down, for which the provider punishes them. Your signer still never signs twice.

@@ -130,3 +130,36 @@ The first design dropped a table's minor columns at phone width. What it dropped
 link, and fixed column widths cut off large heights. The test had only checked that the page was no wider than the screen, which
 a table that scrolls inside its card passes. Now a row wraps, each cell carries its label, and the test fails on any cell or
 table whose content is wider than its box.
+
+## Who counts as down, and what a page costs
+
+| The ledger | A validator is down if |
+| --- | --- |
+| Makes blocks | The last 5 s of blocks, and at least two, lack its signature. One block is enough if it also has no link to this host's node |
+| Has stopped | It has no link to this host's node, or has not answered that node's request for its status within 3 s |
+
+The page takes this from `node.absent` in each ledger's `GetStatus`. A follower links to only a few validators, so its
+explorer says that blocks have stopped but not who is missing. If a node hears from a third of the power or less, the
+notice warns that this host may be the one that is cut off.
+
+| An open page asks for | From | Every |
+| --- | --- | --- |
+| A status | Each ledger's node | 2 s |
+| The `overview` and `ledgers` queries | The provider's node | 2 s |
+| New headers, without bodies | The node of each ledger that it charts | 2 s |
+| Attendance, lists, balances and new activity. A node caches attendance for all viewers | The node of each ledger that it shows | 10 s |
+
+- **Activity** has one row for each movement of funds, with its reason: a claim, a delegation, a sale, a transfer from another
+  ledger. A page holds 50 rows, and covers up to 512 blocks.
+- **Lost to penalties** gives each loss, the offence, and the stake that the account had behind the offender. It comes from the
+  provider's state, so it stays after the blocks are pruned. What was burned before version 3 of the rules is not there;
+  `harbor stake slashes` finds that in the blocks.
+- **A slash** shows in the activity as one `charged` row for each place that it was taken from, and those amounts add up to the
+  loss. The `slash`, `charge` and `burn` rows give their totals in words.
+- **Accounts without a key** show by name: the fee pool, the stake pool, launch deposits, the lending pool, fee credit, and `other ledgers`,
+  which holds what has been transferred out. One that a builder's application declares shows as its address.
+
+An account's funds on a retired ledger stay on its page, marked as frozen. Once a successor has launched they count on the
+successor alone. A retired ledger can be read until a newer one takes its ports, and after that its pages say so.
+
+Its Content-Security-Policy allows no other host and no inline script or style. Memos and names are shown as text.

@@ -39,3 +39,17 @@ The price is that credit given to a player who leaves is never used. The manual 
 - A first state counted every unknown record of the bank as part of a takeover, which a copy of a ledger drops. Credit belongs
   with the balances, so a copy keeps it, and a first state is refused if its credit is more than its pool holds.
 - The audit follows each account's credit from the events. It fails if credit appears unpaid, or pays for another sender.
+
+## The rules as they stand
+
+`harbor sponsor add`, or `app.Sponsor` in a program, opens an account and gives it *fee credit*. Every ledger has this
+operation, from version 3 of Harbor's rules, and one transaction can sponsor 16 accounts.
+
+- The sponsor pays the amount at once, and is never charged more. Anyone may add to an account's credit.
+- Credit pays that account's fees and its price of state, before its balance does. A failed transaction uses it too.
+- The player cannot pay with it, and nobody can take it back. So give a little, and add more for those who stay.
+- On a ledger without a fee, an amount of 0 is enough to open the account.
+
+The player signs ordinary transactions, so the sponsor need not be online. `harbor sponsor show` tells what is left. The
+funds wait in `chain.CreditPool`, so that account is the `from` of a fee that credit pays. A handler can sponsor too,
+with `Context.Sponsor`, for example out of a treasury.

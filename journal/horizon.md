@@ -75,3 +75,21 @@ through it, that assumes the worst: it acknowledges everything earlier, stalls, 
 retired. The payout queue and any open slash are added. Waits also count in blocks, so the bound holds
 only while blocks come no more than a tenth slower than `block_interval`. A later penalty or a vote can
 move it, and with `retire_after = never` there is none.
+
+## What `stake show` reports
+
+| Reason | It waits for |
+| --- | --- |
+| `unbonding_period` | The time in `earliest`, which moves on if the provider stops or is slow |
+| `consumers` | The acknowledgements of those in `waiting_for` |
+| `penalty` | A slash that is being collected |
+| `payout_queue` | Older payouts |
+
+`latest` is when it will be paid even if those consumers never answer, provided that the provider's blocks are at most a tenth slow.
+By default it is `null` while a consumer has yet to acknowledge, since only a vote ends that wait. `late` lists the consumers that may need one.
+
+| Field of a penalty | Meaning |
+| --- | --- |
+| `stake` | What the slash was computed on: the sum of those amounts over all holders |
+| `proven_heights` | At how many provider heights an offence has been proven |
+| `raised_from` | The slash's earlier amounts, if later evidence raised it |

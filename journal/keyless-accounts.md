@@ -45,3 +45,16 @@ queue. A confirmation is now worth a packet after 30 s.
   nothing across currencies, whose issuers choose the unit, and "the lowest ids first" lets fresh dust starve the rest. So running
   ledgers go first, and the others take turns. Every record still has 16 bytes for each currency that ever paid a fee. By the
   arithmetic of work, a claim with one validator fails near 6,000 currencies, each of which takes an approved launch.
+
+## The accounts
+
+| Account | What it holds | A payment or transfer to it |
+| --- | --- | --- |
+| `chain.Abroad` | The ledger's currency that other ledgers hold | Refused |
+| `chain.StakePool`, `chain.DepositPool` | The provider's stake, and the deposits of launches | Refused, on every ledger |
+| `chain.CreditPool` | Fee credit | Refused |
+| `chain.FeePool` | Fees | Passed on to the stakers |
+| An application's own, such as the lending pool | What its operations put there | Refused, unless the application passes a transfer on |
+
+A refused payment fails with `account_has_no_key`, and a refused transfer either fails with that code or comes back. No item can be given to any
+of these accounts. To refund an arrival, send a transfer to the ledger and the sender that its `asset:arrived` event names.

@@ -82,3 +82,18 @@ Each ran once, on four busy cores.
 - `queryprocess`, the quarantines and the handler watch stay, since native programs still run. So nothing was deleted.
 
 This added two calls of the API, two operations, one query and one notice, and no message between peers. It has two timers, both retries of a download.
+
+## How a module reaches the nodes
+
+1. A launch, or a proposed upgrade, records the module's SHA-256 on the provider. The command then hands the file to two validators.
+2. Every other validator fetches it from them. From then on the builder's machine is not needed.
+3. Each validator that approves first compiles the module, and checks its name and version.
+4. Once a quorum has approved, the hash goes into the ledger's own state. The block after that is the first that the module runs.
+
+Validators keep every version for good, also of a retired ledger. A node that lacks a module, or finds its copy damaged, fetches it by the hash. So a follower, a new
+validator and one that has lost its disk need nothing from you. A launch with `--state` and no `--module` takes the exported ledger's module from the validators.
+
+At the move, each validator's node restarts once if it is not yet confined, so the ledger pauses for a few seconds.
+
+Validators keep the native program installed, and followers go on using it, because it runs the blocks from before the move. To be rid of it,
+retire the ledger and launch a successor with `--state` and `--module`.

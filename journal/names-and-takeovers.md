@@ -80,3 +80,20 @@ Only the bodies of blocks that match are fetched, each run of neighbours in one 
 An arrival is two events: one moves the funds from `chain.Abroad`, and the next has the true sender and the memo. The manual's
 recipe used the first alone, so it credited a withdrawal that came back, and had no memo. The client now joins them into a
 `deposit` on the first. A new kind of event would have done the same only for new blocks.
+
+## Names and exports at the command line
+
+- A name means the newest ledger that has launched under it. Only `consumer show` and `consumer approve` count a launch that still waits.
+- While the provider is down, a running ledger proves its own name, which adds a block or two to each command. Ask for a halted or stalled one by its id.
+- A follower stays with the ledger that it started on. Once that name has passed on, restart the follower or ask by id.
+
+While the provider is down, `--asset` takes only an id that your profile knows, or the name of a running ledger. With `--sign-only`, so does `--to-ledger`.
+
+`export` asks every node for its last block, so it also works on a ledger that has died. One node that holds that block is
+enough, even one that has restarted or whose application is stuck. `--out` replaces only an earlier export of the same ledger.
+
+| The old ledger | The new one |
+| --- | --- |
+| Is retired | Takes over its currency and holdings, once validators pass `--takes-over` to `consumer approve`. `consumer show` then names each ledger on the other's page. It takes no `--fund` |
+| Still runs, and has had no transfer or fee | Is a copy with a currency of its own |
+| Any other, or one that has been taken over | `launch` refuses it, unless `--copy` asks for a copy |

@@ -57,3 +57,14 @@ or need other hosts to start, and systemd kills a unit that is late. The unit's 
 `After=time-sync.target` waited for nothing, since that target is reached when an NTP client starts. The usual cure,
 `systemd-time-wait-sync.service`, waits without limit, so a reboot during an outage of NTP would end in a ban for downtime. The unit
 asks the kernel instead, for two minutes at most.
+
+## What a planned restart does
+
+The command checks the programs, those under `[programs]` too, and the configuration, and returns. At that time the supervisor stops all nodes and replaces itself with the
+installed program, in the same process, which starts them again. Each ledger pauses until more than two thirds of its power has done so, and loses nothing.
+
+- `validator status` shows the plan, which survives a crash, a reboot and `restart --at now`. `validator restart --cancel` calls it off.
+- Repoint the symbolic link late. If the supervisor happens to start before the agreed time, it runs the new program at once.
+- Until enough others have restarted, a node says `INCOMPATIBLE PEERS`. After the agreed time, `validator status --wait 10m` waits for them.
+- The checks run again at the agreed time. If they fail, nothing stops, and `validator status` exits with 1 and says why.
+- A validator that has missed the time says `INCOMPATIBLE PEERS`. It joins the others with `validator restart --at now`.

@@ -47,3 +47,10 @@ Seals by a short-lived key on the host would remove the first, and have not been
 ## Not done
 
 The signer is one machine, and its keys are in its memory. There is no threshold signing and no hardware module. The systemd unit has not been started under systemd.
+
+## What a broken-into host can do
+
+It can keep the validator from signing on the ledgers that it is allowed, until you run `signer deny`. It can vote there for blocks of its choice, but never twice, and never against the validator's lock.
+It cannot read a key, or get a signature for another ledger. If it is allowed the provider, it can also have the signer make a new key, but not one that would push out the published key.
+
+The signer takes no host's word on who the validators are. It checks certificates itself, and reads launches and retirements from the provider with proofs.

@@ -26,3 +26,10 @@ This replaces both the crash and the loop in `node run`, about 35 lines. No time
 Its first version saw no crash at all, because a devnet's profile is trusted for ever.
 `TestARenewedCheckpointKeepsANodeRunningButVouchesOnlyForItsOwnSet` covers a checkpoint with other validators, one that is stale too, and one of another network.
 It caught a mistake in the first version: the engine doubted its set at once, but went on answering queries until its next event. Taking a checkpoint is now an event itself.
+
+## After a standstill
+
+A consumer that is halted for that long needs nothing from you while the provider runs. The supervisor keeps the home's checkpoint fresh, and the consumer's node takes it up without a restart.
+
+`resume-network` is your word that no later block exists. Your nodes rely on it, and so does whoever joins from your file. It is kept in `standstill.json`, and a later `network join` withdraws it.
+Check the host's clock first: a consent that is dated in the future is deleted, and `network join` refuses a file that is over a minute ahead.

@@ -127,3 +127,31 @@ query could show. A test with a power of 6 × 10^15 now catches it.
 
 A devnet made by release 0.1.0, with fees on three ledgers, was moved to the new rules, loaded and slashed. Its claims passed
 the audit, and the old `harbor` still showed stake and paid.
+
+## The limits in full
+
+1. A transaction pays its fee into its ledger's **fee pool**, the account `hb1lxgctd6x6zqg4jda4q6g2r844wsetzz0v0e4sz`.
+2. Every 15 s a consumer sends what its pool holds to the provider's pool, as ordinary transfers. That includes any other
+   ledger's currency that users paid into it, 32 currencies at a time. A provider whose state is full still takes them.
+3. The provider shares that out evenly over its next blocks, for 15 s plus twice the time that the transfer took. The
+   provider's own fees, and anything that a user pays or transfers to its pool, are shared out in the same block.
+
+- **Fees go to the stake of the blocks that share them out,** not to that of the block that charged them. A new delegator
+  shares in the half minute of fees before it came, and one that leaves misses its last half minute.
+- **After an outage of the relays, each fee is shared out over twice the time for which it waited.** For steady fees the backlog
+  so takes about as long as the outage lasted, and for one that was paid at its start twice as long. It takes at most
+  `trust_period` plus 15 s. A fee counts as backlog if it is to take over 50 s plus ten blocks. Fresh fees do not wait for it, and nothing that a user sends hurries it. Meanwhile all stake earns two to three times the usual
+  rate, including stake that was delegated during the outage. That is a poor trade for someone who comes only for the backlog, since
+  leaving again means earning nothing for `unbonding_period`.
+- **A retiring consumer sends its fees in each of its last blocks.** If it stalls instead, those of its last 15 s stay in
+  its pool, and a successor sends them. Rewards in a retired ledger's currency can still be claimed.
+- **While the provider is still on version 1 of the rules,** a consumer on a later version holds its fees until the provider has moved.
+- **One claim pays up to 64 currencies,** those of running ledgers first. The others stay yours, and take turns in the next claims.
+- **One claim covers about 400 validators,** or about 20 once 700 currencies have paid fees. An account that has earned with more gets `too_much_work`.
+  It can then claim from up to 64 at a time, with `--validator`.
+- **A claim that would pay nothing fails** with `no_rewards`. A provider whose state is full still takes claims.
+- **A delegation that has changed since the first fee takes about 90 bytes more of the provider's state,** and 16 for each
+  asset that has ever paid a fee.
+
+With a million delegations and 13 assets, sharing adds 0.02 ms to a provider block, or 2 ms if every validator's power changes.
+Rewards make a change of stake about 50% slower to run, and do not slow a payment.

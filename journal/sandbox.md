@@ -115,3 +115,25 @@ Nothing was deleted, since native programs still run. No timer or message was ad
 - A description that has been through JSON has lost `schema.Type`'s unexported parts. Check `EncodeWith` on embedded structs before plain `harbor` uses a module's `FromJSON`.
 - A node runs a transaction's checks before anybody pays, at up to 4,000 units for 16 operations.
 - Once native builders' programs are unsupported, `queryprocess`, both quarantines and the handler watch can go: about 900 lines.
+
+## The packages, and what keeps nodes in agreement
+
+| Package | Job |
+| --- | --- |
+| `rewrite` | Validates the module, and adds the fuel, a bound on the stack, marks for what is written, read and run, and one form for every NaN |
+| `vm` | Runs that code on wazero, and restores the marked memory after each call |
+| `sandbox` | Answers the module's calls for state, funds and events, through the same `app.Context` that native code has |
+| `shelf` | Keeps a home's modules and their machine code, and compiles in a child process |
+| `abi`, `guest` | The interface between the two sides, and the module's side of it |
+| `toolchain`, `wasm` | The reproducible build, and the binary format |
+
+- **A fault of the node is never a result.** If a read of the state fails, or there is no memory for the module, the call panics with an `app.Fault`. Nothing in package `app` recovers from that, and the node stops.
+- **wazero's known miscompilations cannot be reached.** Version 1.12.0 gets some remainders wrong on arm64, and some choices between floats on amd64. The rewriter replaces both instructions.
+- **A node that disagrees with a certified block runs it again in the interpreter,** and logs a warning. That takes about 190 MB more from then on.
+
+A long call yields to Go's scheduler after each 200,000 units of fuel at the latest, so it does not hold up the node's garbage collector.
+
+`go test ./internal/sandbox/...` compares a module's blocks with those of native code, and its fuel between the compiler and the interpreter. `make modules` runs two longer checks:
+
+    go test ./internal/sandbox -run Arm64 -emulate     # needs qemu-aarch64
+    go test ./internal/sandbox/rewrite -run '^$' -fuzz Rewrite -fuzztime 200000x

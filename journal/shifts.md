@@ -116,3 +116,22 @@ It serves the validator's published name, so it now needs a quorum's answers, or
 
 The simulator had also excused the message that a block is "ahead of most validators' clocks" if any one clock had ever run fast. The message was false there: the node took every validator that it had not heard to share its own clock,
 and it spoke while it was saving the very block. It now counts only clocks that it has read. `TestAValidatorThatHearsFewClocksDoesNotSpeakForMost` failed before that.
+
+## When a shift moves, and the limits
+
+| The host on shift | Its shift goes to another |
+| --- | --- |
+| Crashes, is stopped, or has its node held | At once |
+| Freezes, loses power, or is cut off from the signer | After a second of silence |
+| Is cut off from the other validators | Once none has answered it for a second, if one answers the other host |
+| Cannot keep up | Once it has been behind the other host for a second |
+| Is a standby, and a primary has kept up and heard other validators for 10 s | Then. A primary that keeps losing its shift waits twice as long each time, up to five minutes |
+
+The new host signs from the third block after that, as after any restart. With one-second blocks, the validator so misses three or four. If a ledger needs
+its vote, that ledger pauses for about as long. Clients of a node whose shift begins or ends lose their connection, and send again by themselves.
+
+- The signer is a single machine. While it is down, the validator is absent.
+- A validator with over two thirds of the power can make a block final alone. If its primary dies before the standby has fetched that block, the ledger waits for the primary.
+- If the primaries of two thirds of the power die at the same moment, they may take along the only copies of a block that they have voted for. The ledger then waits for one of them.
+- A frozen host still accepts connections. The `harbor` command and the Go client go on to the name's next address after 2 s, or after up to 25 s if they were connected already. Other clients may not, and must use another validator.
+- A standby follows through eight validators, as any follower does. Where their places are full, it takes turns with other followers.

@@ -118,3 +118,19 @@ Three runs each on a 32-core AMD EPYC (family 25, model 1). `69a2e143` has the s
 | `69a2e143` | 1,367, 1,391, 1,407 | 0.085, 0.082, 0.086 | 0.010 |
 
 An earlier attempt showed nothing: other tenants took up to half of the host's time, and two runs of each release gave no report.
+
+## Where the keys and the record may lie
+
+- **Never put one signing key on two running hosts.** Each would have its own record. They would sign conflicting votes, which costs
+  `double_sign_slash` of the stake and a permanent ban. Two hosts can safely share a remote signer.
+- Keep the home on a fast local disk, even if `data` is elsewhere. Each ledger's record is flushed twice for every block.
+- `signing/` may be read-only, as a Kubernetes Secret is. `signed/` must be writable, and must outlast a restart.
+- A validator with over two thirds of the power must keep its data too, since it may be the only one that holds a saved block.
+
+`harbor node run` in a validator's home runs one node without a supervisor. That process then holds the keys and runs the signer itself, on the same record.
+
+A signing key that you put in a home without its record causes the same wait. If it is there by mistake, remove it and restart the validator.
+
+The signer notices that its record has been copied, and cannot tell a move from an old backup. Step 3 is your word that this copy is the newest and the only one.
+If you leave it out, the validator behaves as after a restore. You can also run it later, while the validator waits.
+A founder who runs `validator init` on one machine and starts on another needs it too.

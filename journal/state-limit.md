@@ -76,3 +76,17 @@ when the operator looks in the explorer, or looks again at a line that seems the
 name under which a launch has lapsed, and only those need `--id`. The first rules kept no names, so for a
 launch proposed under them any gap in the ids counts. One case is left: a launch that lapsed before the provider moved,
 whose name was taken only after.
+
+## What a full state still takes
+
+A balance counts as 95 bytes of state, so the default limit holds 11 million. In general an entry counts as its key, its value and 64 bytes, which is about what it takes in memory.
+A payment or a delegation adds less than a KiB, and so pays only the fee. A failed transaction still pays for its own size, since every node keeps it.
+
+On a full provider, holders can still undelegate, and validators can still vote, approve, change their addresses and leave.
+Two things are rationed there:
+
+- While a holder has a withdrawal under way, its next from that validator must take all that is left.
+- Only a validator in the set can change its key, and only once in each `unbonding_period`.
+
+Votes pay the provider's fee too, so too high a fee could never be voted down again. A vote to raise it therefore fails unless the voter could pay it ten times.
+The motion is void unless over two thirds of the power still could when it is due. The provider's `--version` cannot be voted on.

@@ -126,3 +126,20 @@ To wait for one who stays is the bug that this replaced, since that one may neve
 **If every copy of the recorded state is lost, the ledger can have no successor.** A quorum held it when it closed, and `consumer end` votes only for a state that it has at hand.
 
 **Programs of 0.3.0 do not read the record.** They call a payment that a vote gave up `succeeded`, until a successor launches.
+
+## What a retired ledger asks of an operator
+
+A retiring ledger that makes no more blocks never changes over. It needs the old key until the provider has recorded its end.
+Until then a second rotation is refused. Pass `--force` if the new key has leaked too; the ledger must then be closed without you.
+
+You may leave `data/` behind if other validators are up and hold the blocks. Copy it for a ledger that is halted, or has ended and has no successor.
+Copy it too for a retired ledger with blocks above its tip, which nothing proves once their signers have been paid.
+
+| A ledger | Is safe once |
+| --- | --- |
+| Still runs | A set without you has signed a block |
+| Made its last block with you in its set | The provider has recorded its end. That takes seconds from its retirement, which comes a `maturity_period` after that block |
+| Is the provider | A set without you has signed a block, and every ledger that has launched has its node on your host |
+
+A held node cannot close its ledger, so release it. If too few validators can close one, `consumer show` says so, and you wait for
+their vote.

@@ -59,3 +59,49 @@ After 100,000 returns a ledger forgets the oldest, and the client called every o
 The provider now keeps an index of what it has queued. For what was queued before version 3 it answers "may wait", which is
 never final. After a takeover, numbers past the successor's first state are given out again. The client compared a transfer only
 with the newest successor, so after two takeovers it reported another transfer's fate. It now compares it with each.
+
+## The rule and its limits in full
+
+Suppose that one account offers 10,000 transfers a second. Once it fills a third of the ledger's outgoing queue, its further transfers fail, and everyone else's go on.
+To decide that, the ledger adds up these for each new transfer:
+
+- all transfers that the provider has not yet confirmed;
+- those of them that are from the same sender;
+- those of them that have the same destination;
+- transfers that came back in the last 10 s or less: four for each of this sender's, and two for each that had this destination.
+
+If the sum reaches 32,768, the transaction fails with `too_many_transfers_waiting`, and still pays its fee. So one account can fill a third of the
+queue, many accounts with one destination can fill half, and the rest stays free for others. Fees on their way to the stakers have room of their own.
+
+From version 4 of the rules, each destination also has places of its own, so a flood to others cannot close the way to it:
+
+- 32,768 further places are divided equally among all ledger ids up to 32 past the newest launch. That is 963 each at first. The provider divides 8,192 in each block.
+- A transfer goes whenever the counts above for its sender, and those for its destination, are each below that share. Behind a full queue, that lets about 90 a second through.
+- A higher id has no places of its own, and transfers to it stop once the queue is half full. If the consumers' ids span over 32, the provider repeats the highest every 64 blocks, so that each consumer knows it.
+
+On a devnet of four validators that share three cores of an AMD EPYC, one account sent from one consumer to another for 20 s. Meanwhile a
+second account sent to a third consumer, and none of its transfers failed:
+
+| Transfers offered a second | Sent a second | The second account's median time | Its longest |
+| --- | --- | --- | --- |
+| 0 | 0 | 1.3 s | 1.7 s |
+| 2,000 | 2,000 | 1.4 s | 1.8 s |
+| 2,000, with the longest memos | 2,000 | 1.3 s | 1.7 s |
+| 10,000 | 3,150 | 1.6 s | 3.3 s |
+| 10,000, with the longest memos | 2,600 | 1.9 s | 4.4 s |
+
+The longest times are in a flood's first seconds, while the burst that filled its share drains.
+
+| What | Limit | Past it |
+| --- | --- | --- |
+| Sent by one account at once | 10,922, or 3,640 in a block of the provider | The transaction fails. Send it again in a few seconds |
+| In one packet, of which about one goes each block | 4,096, or 3,230 with the longest memos | They wait |
+| In the packets of one provider block | 2 MiB, which is about 28,000 | Ledgers with few go first, and the others take turns |
+| Queued on the provider for one ledger | 32,768, and half of that from one origin | New ones are returned. At 65,536, with returns, the provider takes no more from that ledger |
+| Arriving in one block | 4,096, or 8,192 on the provider; 12,000 of the application's work; and 1,024 that a consumer sends back | They wait |
+| Returns that a ledger remembers | The last 100,000 | For an older transfer that no longer waits, only the events say how it ended |
+
+Transfers arrive in order, so a flood can delay others to the same destination. A ledger that is still on version 2 of the rules
+sends at most 512 in a packet, and holds 8,192 for all senders together.
+
+Anyone can bring a packet that leaves its transfers out. So a leader keeps the packet that proves the most beside the newest one, and a ledger takes its newest header again for transfers that it lacks.

@@ -44,3 +44,47 @@ It also counted blocks against a standby whose node had never answered. Both now
 
 `TestAValidatorIsToldOfMissedBlocksAndOfItsPenalty` and `TestAValidatorIsToldOfAnUpgradeThatItsProgramLacks` run real nodes, and read the status, the log and the metrics.
 Both fail without the change. `deploy/alerts_test.yml` covers the five new alerts.
+
+## When each warning comes
+
+Its first missed block opens a window of `downtime_window` blocks, which is one day. The window closes once the validator has attended 5% of that many.
+If it misses 95% first, which the log gives as `penalty_after`, a repair comes too late. Leaving the set only pauses the window.
+
+`MISSED` in `validator status` counts the blocks missed in the open window. The supervisor logs `DOWNTIME PENALTY AHEAD` every
+minute in either of two cases, and the two downtime alerts count the same way:
+
+- The validator has missed 30 blocks in a row.
+- It has missed 30 blocks of its window, and has missed more than it attended. That includes one that attends only when leaders wait for it.
+
+The estimate is too high if the whole ledger has stopped. It starts again when the supervisor does. With `--json`, it is in each node's `attendance`.
+
+While the validator is jailed or banned, the log says so every minute and `validator status` exits with 1. With `--wait` it still says so,
+but succeeds once the nodes are at work. A slash is logged when it happens or is raised, and once more at each start of the supervisor. It does not change the exit code.
+
+Someone has to act on each of these. For all but the last, `validator status` names the problem and exits with 1, at once even with `--wait`.
+`--wait` waits out those that may pass by themselves: `INCOMPATIBLE PEERS`, `THE SIGNER CANNOT BE USED`, `NO HOST SIGNS ON`, `does not start`, `DOWNTIME PENALTY AHEAD` and `THE PROVIDER CANNOT BE READ`.
+
+| The status or the log says | Cause | What to do | Metric |
+| --- | --- | --- | --- |
+| `WRONG SIGNING KEY` | The home lacks the key that is published under the validator's name. It was restored from before a rotation, or the file is damaged. A validator on standby is told too | Restore the key to `signing/` and run `validator restart`, or see If the signing key is lost | `harbor_wrong_key` |
+| `does not start` | A live ledger's node has ended at every start for about half a minute | Put right the cause that it gives | `up` |
+| `DOWNTIME PENALTY AHEAD` | A node is down, held or frozen, and has missed about 30 blocks | Put right the cause that it gives, or run `validator release` | `harbor_estimated_missed_blocks` |
+| `UPGRADE NEEDED` | The validators have passed a version of an application that the node's program lacks. The node stops at the block that the message gives | Install a program that has it, and run `validator restart` | `harbor_upgrade_needed` |
+| `THE PROVIDER CANNOT BE READ` | The provider's node is at work, but the supervisor's reads of it keep failing. No new ledger gets a node | Put right the cause that it gives, or run `validator restart --at now` | `harbor_provider_unread` |
+| `INCOMPATIBLE PEERS` | The node cannot link with enough validators for a quorum. They run a release with another version of the peer links, or their addresses lead to another network. The message says which | Have the side with the older release upgrade. The node then goes on by itself | `harbor_problem` |
+| `WRONG CLOCK` | The host's clock differs from the other validators' by over a quarter of `clock_allowance`. Past the whole allowance, proposals are refused and the node no longer counts as signing. A minority cannot raise or hide this | Set the clock, and check that NTP runs. The warning ends within seconds | `harbor_wrong_clock`, `harbor_clock_lead_seconds` |
+| `TOO LATE TO ATTEND` | The validator follows the ledger, but its votes come later than leaders wait, or do not reach them. It will be punished for downtime | Look for a slow disk, or a slow or cut link. Move the host nearer to the others | `harbor_problem` |
+| `another process uses this validator's key` | Two copies of the home are running | Stop the other, then restart this one | `harbor_problem` |
+| `the newest block is stamped` … `ahead of most validators' clocks` | Most clocks have been set back, so no new block could be accepted | If they are wrong, set them. Otherwise the ledger goes on at that time | `harbor_problem` |
+| `THE SIGNER DOES NOT ANSWER` | The node has waited 10 s for a signature. The supervisor is frozen, or the home's disk is stuck | Check the disk, and restart the validator | `harbor_problem` |
+| `THE SIGNER CANNOT BE USED` | The remote signer is down or cut off, or refuses this host | Put right the cause that it gives | `harbor_signer_unreachable` |
+| `NO HOST SIGNS ON` | This host leaves a ledger out, and no other is connected for it | Start that host, or change `only` or `except` | `harbor_estimated_missed_blocks` |
+| `this node has lost its data` | Its data folder lacks blocks that its signer has seen, and too few peers offer them | Check `data` in `validator.toml`, and bring the other validators back. If the blocks are gone for good, see Operating | `harbor_problem` |
+| `the ledger waits for block` | A quorum has voted for a block that no reachable node holds | See If a block is lost everywhere | `harbor_problem` |
+| `this validator's record of its votes is lost or is a copy` | The home was restored or moved, or `signed/` is gone. Too few of the other validators have answered, or too few with their own record intact, for it to sign safely | Bring the others back. If you moved the home while it was stopped, run `validator moved`. See Restore a backup | `harbor_problem` |
+| `this standby's record of its votes is lost or is a copy` | The same on a node without a seat. It passes after a few blocks, or in a halt once enough validators without a lock have answered | Let it reach the validators. Until it passes, give it no stake that a ledger would depend on | `harbor_problem` |
+| `the application is stuck` | A handler has not returned for 5 s. The line names it and has its stack | Give that line to the application's builder | `harbor_handler_stuck` |
+| `the application failed` | A handler panicked, or `EveryBlock` failed. The ledger runs on. Each handler gets at most a line a minute | Give that line to the application's builder | `harbor_handler_panics_total`, `harbor_every_block_failures_total` |
+
+Prometheus keeps its last list while the provider's node is down, unless it restarts too. `HarborNodeDown` then fires through the second job, and the
+dashboard shows no data. If you change the alert rules, `promtool test rules deploy/*_test.yml` checks them.

@@ -4,7 +4,7 @@ import { dirname, join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
-/** Lowest first. docs/typescript.md says what each holds. */
+/** Lowest first. web/README.md says what each holds. */
 const layers = [
   "errors",
   "gen",
