@@ -21,7 +21,8 @@ func (l lab) burstCommand() *cobra.Command {
 		l.ordersCommand("stake", "Make many stake changes in one provider block", 5000, burst.Delegations),
 		l.ordersCommand("withdrawals", "Undelegate many of the founding delegations", 100_000,
 			func(plan *devnet.Plan, _ []string, size int, _ *rand.Rand) ([]burst.Order, error) {
-				return burst.Withdrawals(plan, 0, size)
+				// A load moves the stake of the funded accounts, so those that come after them go first.
+				return burst.Withdrawals(plan, min(plan.Accounts, max(plan.Delegations-size, 0)), size)
 			}),
 		l.copiesCommand(),
 	)
