@@ -67,3 +67,14 @@ ledger that was launched under version 2.
 A build with the newest version set to 3 was rolled over a running devnet. With one and two of four validators
 upgraded, both ledgers stayed on 2. With three they moved, and the fourth stopped with "block 18 needs
 version 3 of Harbor's rules, and this program has 2".
+
+## Where the mark is made
+
+A running ledger moves to a newer version by itself:
+
+1. Each node announces its newest version to its peers.
+2. A leader sees that a quorum has a newer version than the ledger's. It starts its block with a mark, which is a delivery with neither a packet nor evidence.
+3. That whole block runs under the next version. If records must be converted, the ledger's role does that in this block, in `Migrate`.
+
+A program that lacks the version never votes for such a block, so the block's certificate proves that a quorum has upgraded. Only the leader
+of round 0 tries, so a false announcement costs a height one round. Before version 3 a minority could lead every round 0, so there validators skip a leader that does not try.
