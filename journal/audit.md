@@ -69,3 +69,29 @@ each request more than signing. Sending in bursts of 10 ms in place of 4 took it
 
 A wait that never ends is the number 2^53−1 in JSON. `null` reads as 0 in many languages, and would pass
 any bound.
+
+## What it checks in release 0.4.0
+
+| Invariant | How it is checked |
+| --- | --- |
+| One block at each height | One hash chain from the genesis, on which every node, every client and every packet agrees |
+| Certificates | Every signature, against the set that the audit elects from its own book of stake |
+| Receipts stand | Each is at its height and index, with its outcome |
+| At most once | No id twice, past its expiry, or after a node called it expired |
+| Consent | Each transaction's keys could act for its sender and its payer, by the keychains, sessions and proposals that earlier operations made. No session passes its budget |
+| Fresh reads | Each answer is no older than asked for, and is the balance that the events give at its height |
+| Updates in order | Each packet leads on from the last, and its updates make the provider's set |
+| The lease | A block after the lease's end only hands over to a newer set, and holds no transaction |
+| Acknowledgements | Only after the maturity period, in time and in blocks |
+| Release | The horizon, each payout's height and amount, and each retirement |
+| Power equals stake | From the signed operations, at every provider height |
+| One exact penalty | The ban is in the block of the first proof, and the one slash five blocks later. Every proven height gets a sweep, and each holder pays its share. A ban excuses no report of downtime with a larger slash. If a consumer saved new evidence or a report of downtime a minute ago that no relay has brought, the audit asks for a relay once all its other checks have passed. If it is too late for evidence, the report names it under `escapes` |
+| Innocence | The signatures of the evidence, or the attendance of the whole window |
+| Rewards | Each claim is right to the unit, going by the signed operations. Nothing else leaves the fee pool, and all that enters it is shared out in time |
+| Supply | Every balance of the newest state equals the first state plus its events |
+| Transfers | Each ends at most once, as it was sent. What other ledgers hold of an asset, with what is in flight, is what has left its home |
+| Ends | Each record is made once, in the block in which a quorum's closings, its votes or a takeover decide it. It names one of the ledger's own blocks, and none follows a block that a quorum has closed |
+
+headers, whose hashes cover all before them. The audit does not check users' signatures, and does not run
+applications: it follows funds, not items or loans. It requires a penalty for evidence that reached the provider, but not that a consumer's
+evidence gets there, since blocks do not show whether a relay was up.

@@ -25,7 +25,7 @@ most of seeds 1 to 3 and of the regions named. Each command begins with `harbor-
 | Twelve validators lose a quarter of their links | 6,300 | 11,135 to 23,167 | `--validators 12 --phases links-cut` |
 | Quill jumps to 50,000 tx/s, in C | 8,300 | 6,719 to 7,807 | `--ledgers 3 --phases burst --scale 100` |
 | The same: the other ledgers | | 1,215 to 1,319 | |
-| Seven validators on two cores are offered 36,000 tx/s: saved a second | 2,100 | 1,866 to 2,686 | As in `docs/simulator.md` |
+| Seven validators on two cores are offered 36,000 tx/s: saved a second | 2,100 | 1,866 to 2,686 | `--validators 7 --placement one-machine --cores 2 --host-cores 22 --rate 12000 --scale 60 --impatient --phases calm:15s,overload` |
 | The same: blocks a second | 0.43 | 0.20 to 0.27 | |
 | The same: time to a refusal | | 51,711 to 55,295 | |
 | Other work fills the machines, in C | | 11,135 to 14,911 | `--phases other-work` |
@@ -223,3 +223,41 @@ Six ledgers on one core are nearly full, and a region's return there has [its ow
 A run took 12 s at first. The profile is flat: copying and hashing the padding take a quarter, and real signatures another quarter. Nothing in the
 simulator's own code was worth changing, so the exam became smaller: a probe of 8,000 tx/s for 6 s in place of 10,000 for 8, no settling in the second
 run, and fewer large networks.
+
+## The rules in full
+
+The seed draws 7 to 15 validators with their regions, stakes and cores, the round trips, the block interval and the load.
+One exam in three has an adversary. Then come 2 to 7 faults within 40 s, which together leave a healthy quorum. One exam in five
+has a further fault that need not. An ending follows: 10 s to settle, 8 s of calm, and a probe of 6 s at up to 8,000 tx/s.
+
+| Rule | Holds if |
+| --- | --- |
+| Waits | In each phase, region and ledger, 99% of the transactions that have a bound keep it. One late transaction is always allowed |
+| Turns | Adversaries build at most a tenth more than their share of the blocks, plus four standard deviations. Their share is of themselves and the sound validators |
+| No mark | At the end every honest node is current and votes. In the calm and in the probe, each region's p90 on each ledger is within a fifth and a hop of that on the same network without the faults |
+
+A validator is **healthy** if it is honest and no fault is on its machine. The **sound** validators are healthy ones that
+all reach each other, straight or through one healthy validator, and together are a quorum. A transaction has a bound if there are such validators, its user
+reaches one in their region, and the load is under half of what the cores can do. That must hold from its signing until the bound.
+
+A fault still counts for 4 s and two blocks after its end. TCP may wait 3 s to resend, a dial takes 1 s, and a
+validator that has restarted sits out two blocks.
+
+It follows from the distances, the prices and the protocol, and from no measurement of the engine. The example is for the default
+exam, in ms.
+
+| Term | Is | Example |
+| --- | --- | --- |
+| Hop | The longest way between two sound validators, through a third where their link is cut | 102 |
+| Round | Five hops: the proposal, and for each of the two votes the way to a collector and the certificate's way back. To that come one block's computing on one core, and the 200 ms after which TCP resends a packet | 773 |
+| Period | The block interval, or a round if that is longer | 1,000 |
+
+| A transaction may wait | Why | Example |
+| --- | --- | --- |
+| A hop, a period and a round | It goes to the leader, just misses a block, and is in the next | 1,875 |
+| Another round, while a link is cut or a validator is not sound | A cut shows only when something is overdue | 773 |
+| A period and a round for each turn that it meets of a leader that is not sound. The round grows by half with each at that height | The leader may build an empty block as late as it can, or must be waited for as long as a sound one may take | 1,773 |
+| A period, a round and 1 s for each node that it was sent to and that is not sound or cannot be reached | The node learns from a missed block that it cannot serve, and its users then leave | 2,773 |
+
+A sound leader's turn adds nothing, even if it is skipped. No mark leaves out the transactions that meet an adversary's turn, since those
+fall differently in the two runs. With adversaries it also allows any p90 within the first two rows.

@@ -122,3 +122,27 @@ so 20 µs a payment. That was shared out by its profile.
 | Parsing and running a payment | 1 and 9 µs | The rest, after the kernel's 4 µs |
 | A byte within one machine | 8 ns | Those 4 µs, for about three times a payment's 143 bytes. Between machines it stays at 36 |
 | Taking a payment from a client | 20 µs | Fitted: seven validators on two cores hold 12,000 tx/s, which leaves 27 µs after their 20 each |
+
+## Links and users in release 0.4.0
+
+Links meet a cut as TCP does. What is sent waits, and is tried again at gaps that double. A cut in one direction also stops the other
+within a round trip and 200 ms, for want of acknowledgements. A link ends 4 to 6 s after the first byte that was not acknowledged, so
+one that carries nothing outlives its cut. With `--link-timeout 1m` every link survives.
+
+Each region's users send a third of the load to its honest validators, without waiting for receipts. They choose nodes with
+weights 1, 1/2, 1/3 and so on, as `harbor-lab load` does, or alike with `--even-entries`. From there they act as the Go client:
+
+| When a node | Its users |
+| --- | --- |
+| Says that it is not current, resets its connection, is silent for half a second, trails by two blocks and 1.5 s, or says that it is stranded | Move all that waits there to other nodes |
+| Has held a transaction for 2 to 3 s and three blocks, and brings no receipts of older ones | Send a copy elsewhere |
+| Refuses a transaction | Try another node at once, and then again every 0.25 to 1.5 s until it expires after a minute. With `--impatient` they give up at the second refusal |
+
+### What is charged
+
+A validator's nodes share its `--cores`, its `--uplink` and its disk. Each call into an engine and each background job
+is charged for the messages and bytes that it sends and receives, the signatures that it checks, the transactions
+that it parses and runs, and its flushes. A node takes no further event until its call is served, and a message
+leaves only after the work before it. Jobs run beside the calls, on at most one core each. The prices are
+in `internal/lab/sim/costs.go`, and the engine counts its work in `trace.Work`. Work that it does not count is free.
+Machines differ, and `--message-cost` raises the price that matters most for short blocks.

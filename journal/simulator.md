@@ -81,3 +81,51 @@ With three unreliable peers, 150 of 150 seeds then finished within a minute, aga
   one stranger can stall its restore. Blocks still come. Since cured: without a validator's offer the sources take turns
   (`TestStrangersFalseSnapshotsDoNotHideAnothersTrueOne`).
 - The timeout of a round with a proposal grows to 30 s, so recovery after a long-contested height can take that long.
+
+## The adversaries and checks of release 0.4.0
+
+| Adversary | What it does |
+| --- | --- |
+| Equivocator | Proposes two blocks, ignores the lock, signs every statement, and reveals certificates late |
+| Twins | Runs two nodes with one key, each heard by different peers |
+| Withholder | Keeps shards, blocks and certificates from most peers |
+| Time liar | Stamps blocks a year ahead, around the allowance, or as early as it can |
+| Attendance censor | Records a bare quorum, and leaves out packets, evidence and transactions |
+| Thief | Puts a payment with a junk signature in its blocks |
+| Falsifier | Spoils a signature in its blocks' attendance |
+| Bad sync peer | Claims height 10^9, lies about its position, and serves spoiled blocks and chunks |
+| Snapshot dangler | Keeps offering a snapshot, and never sends a chunk |
+| Garbage sender | Flips bits in its own messages |
+| Confessor | Reports its own double-sign on an old, smaller stake, before the evidence on its present one arrives |
+| Bad carrier | Answers those who seek a carrier, and then drops or alters what it should carry |
+| Mute | Keeps its links and says nothing |
+| Late leader | Holds back what it sends while it leads: longer after each block that was accepted, and less after a skip |
+| Repeater | Forwards one batch of saved transactions to every peer, again and again |
+| Usurper | Leaves out every transaction, and from the attendance whoever stands between the adversaries and a coming turn |
+| Many names | Usurps. In an exam its power is spread over a third of the seats, side by side |
+| Stake mover | In an exam, moves its stake before each block to whichever of its names would then lead |
+| Stuffer | In each of its turns, sends a full block of signed transactions that no block could hold, and never proposes. Random runs leave it out |
+| Credit hoarder | Asks every leader for all of its credit, and sends nothing. Random runs leave it out |
+| Framer | Leaves the same validators out of every attendance, keeps its block from the next leader, and skips each honest leader's round at once without helping in it |
+
+The last four leave no evidence, and so are never banned. Others that make blocks of their own also double-sign, and
+send parts that do not lead to their header, or no opening.
+
+The checkers require:
+
+- One block at each height. Two blocks count as a fork once the adversaries *could* certify both.
+- No honest key signs two conflicting votes.
+- After a crash a node still holds each block that it had saved, and each that it has voted for since, in a height's first 64 rounds. It answers only once it has caught up.
+- A proof of a ledger's standing verifies, and its height is not below any block that could have been certified when its nonce was drawn.
+- No job shows a block to clients and flushes only afterwards.
+- A transaction applies at most once, never after its expiry, and only if its user signed it.
+- No block is further ahead of every honest clock than `clock_allowance`.
+- Sets follow stake, consumers apply every update in order, and no transaction is saved past the lease.
+- Nothing is acknowledged or paid early.
+- Evidence gives one ban and one slash, which charges each holder exactly, on the most that it held at a proven height. Nobody else is punished.
+- While only adversaries are at fault, they lead at most their share plus a tenth of the blocks and six more. At most 20 blocks
+  with room pass by a transaction that an honest node accepted. No honest validator that votes is reported for downtime.
+- Supply is conserved.
+- Each transfer is in exactly one queue until it ends, once. Each asset is conserved, and the provider's books are right.
+- Every unit of the fees that reach the provider is waiting, earned or claimed.
+- No honest peer is dropped, and no node panics or stops without cause.

@@ -68,5 +68,5 @@ and random ones or all at once every few seconds. These failed:
 ## Seeds
 
 The property tests of 22 packages and four scenarios drew fresh seeds in every run, so the same commit could pass and then fail.
-Under `make` they now use 1 and 7, which were fixed before any run with them. `docs/testing.md` says how to draw fresh ones.
+Under `make` they now use 1 and 7, which were fixed before any run with them. `make test RAPID_SEED=0` and `go test ./cmd/harbor-lab -scenario-seed=` draw fresh ones.
 Go's fuzzer cannot be seeded, and the vector code's comparisons with the library still draw freely.

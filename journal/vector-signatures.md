@@ -131,3 +131,16 @@ What held:
 - The proof compiles the `arithmetic.go` that runs. All other code only moves or negates limbs, or sets them from bytes or small constants.
 - The floats are whole numbers, and nothing multiplies them but the fused operation. The proof assumes rounding to nearest, which Go never changes.
 - Spare lanes repeat a real point or are never read, and a pooled batch carries nothing over, even from a refusal halfway.
+
+## The commands for each check
+
+- Its tests are skipped on a processor that lacks the instructions.
+- The code for AVX2 is mostly generated from that for AVX-512. After a change to `internal/lanes`, run `make generate`.
+
+| Check | Command |
+| --- | --- |
+| A proof that every product and carry of the field arithmetic is right, for all inputs. It runs on any processor | `go test -tags limbproof ./internal/lanes/field` |
+| The public vectors of RFC 8032, ZIP-215 and ed25519-speccheck, on the vector code and the library | `go test ./chain ./internal/lanes/...` |
+| Fuzzing against the library | `go test -fuzz Library ./internal/lanes/edwards`, and the same in `avx2/edwards` |
+| Planted bugs, which the other checks must find | `go test -run Planted ./internal/lanes/edwards -planted` |
+| A devnet with half its validators on the vector code and half on the library, and the program on older processors, if `qemu-user` is installed | `go test -run 'VectorPath\|OlderProcessors' ./cmd/harbor` |

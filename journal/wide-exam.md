@@ -91,3 +91,17 @@ The second run, at `82a2a561`, had the same schedule on new machines, whose proc
 The freeze is mended. The one-way cut is better, but still worse than in 0.2.0. Its healing did not improve, although the simulator had gone from 2.9 s to 1.6. In that phase the busiest
 validator sends 293 Mbit/s, and the slowest block loses 2.1 s between its stamp and a quorum having the proposal. Both runs show that, so the next thing to try is to see what delays a proposal
 while a region catches up.
+
+## Placement, and the hosts' clocks
+
+Stake is uneven, and its placement is fixed so that runs compare. Validator i is in region
+`ABCABACBACABABC`[i mod 15], so 150 validators need 60, 50 and 40 hosts, which hold 45%, 32% and 23% of the power.
+`--placement far` swaps v0 and v2, which puts the largest validator in region C. The exam refuses a fault that would
+take out a third of the power, as cutting off region C would in a small network with that placement.
+
+Each fault begins 2 s into its phase, since it also delays what was sent just before it.
+
+The hosts call the proctor four times a second, on the UDP port `--base-port`. So they learn the genesis time and the start,
+wait for each other, and measure their clocks against its clock. The report corrects traces by that, and says how far
+the clocks were off. It cannot correct the nodes themselves, so use NTP or `--set-clock`. The calls are
+not authenticated, and anyone who knows `--seed` holds every key, so use a private network.

@@ -48,7 +48,7 @@ read -ra ssh <<<"${SSH:-ssh -l root}"
 for flag in "${flags[@]}"; do [ "$flag" = --set-clock ] || agreed+=("$flag"); done
 schedule=$("$programs/harbor-lab" exam schedule --hosts "$list" "${agreed[@]}" --json)
 if grep -qE '"action":"(slow-disk|cpu-limit)"' <<<"$schedule"; then
-  echo "this script can neither slow a disk nor limit a processor; deal those yourself, as in docs/testing.md" >&2
+  echo "this script can neither slow a disk nor limit a processor; deal those yourself, as harbor-lab exam sit --help says" >&2
   exit 2
 fi
 proctor=$(grep -o '"proctor":"[^"]*' <<<"$schedule" | cut -d'"' -f4)

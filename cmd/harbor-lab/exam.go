@@ -124,7 +124,19 @@ func (l lab) examSitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "sit", Short: "Do this host's whole part of an exam, and leave its results in a folder",
 		Long: `Every host runs this with the same flags, apart from --as. It lays the network out, runs a validator
-or gets a load ready, and waits for "exam start" on the proctor, which is region A's load host.`,
+or gets a load ready, and waits for "exam start" on the proctor, which is region A's load host.
+
+Each host that a fault hits runs --fault-command with these arguments, and later with "mend":
+
+  cut HOST...               drop all packets from and to those hosts
+  unheard HOST...           drop only the packets to them
+  loss PERCENT HOST...      lose a share of the packets from them
+  thin-link MBIT HOST...    limit the traffic from and to them
+  freeze, kill              stop or end the host's nodes
+  clock MS                  step its clock ahead, or with a minus back
+  other-work THREADS        run so many busy threads for each core
+  slow-disk OPERATIONS      limit its nodes' disk to so many a second
+  cpu-limit CORES           limit its nodes to so many cores`,
 		Example: "  harbor-lab exam sit --hosts hosts.txt --as a1.example --home net --out results &",
 	}
 	f, c := newExamFlags(command), exam.Candidate{Progress: l.Progress}
@@ -218,6 +230,19 @@ func (l lab) examReportCommand() *cobra.Command {
 	var traced []string
 	command := &cobra.Command{
 		Use: "report FOLDER...", Short: "Merge the hosts' results into one report by phase and by region",
+		Long: `The columns that need explaining:
+
+  users, A, B, C         the p99 wait of all users, and of each region's, on the median ledger and on the worst;
+                         users leaves out a region while it is cut off or not heard, and in the phase after
+  other ledgers          in a burst, the same for the ledgers that have none
+  worst second           the highest p99 of one second on one ledger
+  fault seen             when some hosts could not reach the proctor, which shows whether a cut came on time
+  longest gap, blocks/s  the pace of blocks on the worst ledger, as those users saw it
+  stamp to final         the median and p99 from a block's time until it was final, on nodes without a fault
+  stake lag              from a stake change's block until every loaded consumer has a block signed with it
+  Back under 2 s         from the end of region C's cut until the last second in which its users' p99 was over 2 s
+  cores, MiB, Mbit/s     a validator's own processes, on the median validator and on the one that used most
+  host cores, packets/s  its whole machine`,
 		Example: "  harbor-lab exam report results --trace calm,region-back", Args: cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, folders []string) error {
 			papers, err := exam.Gather(folders...)

@@ -33,6 +33,11 @@ func (l lab) loadCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "load",
 		Short: "Send open-loop traffic and time it from planned send to verified receipt",
+		Long: `Send times are planned in advance, and a refused transaction is tried again until it expires.
+
+Waits are rounded up by under 1%. A transaction that is never saved waits for ever, which JSON shows as
+9007199254740991. latest_send_ms is the most that the load itself fell behind its plan. stake_lag runs from
+a stake change's block until every loaded consumer has a block signed with it.`,
 		Example: `  harbor-lab load --rate 2000 --duration 60s --ledger quill
   harbor-lab load --rate 200 --rate-of quill=20000 --share 3 --shares 150 --start 1800000000 --summary share.summary`,
 		RunE: func(command *cobra.Command, _ []string) error { return l.load(command.Context(), &f) },

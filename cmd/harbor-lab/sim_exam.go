@@ -31,8 +31,21 @@ func (l lab) simExamCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "exam",
 		Short: "Play the wide exam in the simulator, charging for processor time and bandwidth",
-		Long: "Validators in three regions carry a steady load through named phases, a schedule from a file, or a random mixture\n" +
-			"of faults. A small network pays what one of 150 validators would. The same flags and seed give the same figures.",
+		Long: `Validators in three regions carry a steady load through named phases, a schedule from a file, or a random mixture
+of faults. A small network pays what one of 150 validators would. The same flags and seed give the same figures.
+
+The report's columns that need explaining:
+
+  P50 MS, P99             from signing to receipt, over all ledgers, for what a region's users sent in the phase
+  WORST P99, ON           the same on the worst ledger, and its name
+  WORST SECOND            the highest p99 of what was sent in one second on one ledger
+  OTHER LEDGERS           in a burst, the p99 on the worst ledger that has none
+  LONGEST GAP             the longest that the region saw no new block of some ledger
+  STAMP TO FINAL          the median from a block's time until a node shows it
+  OVER 2 S UNTIL          how far into the phase the last transaction was sent that waited over 2 s
+  REFUSED P99             from signing to the first refusal
+  LATER ROUNDS            the blocks that missed round 0
+  SIGNATURES/TX, RUNS/TX  how often a validator checked and ran each saved transaction; 1 means no waste`,
 		Example: `  harbor-lab sim exam
   harbor-lab sim exam --ledgers 13 --cores 3 --phases cable-cut,healed
   harbor-lab sim exam --adversary late-leader

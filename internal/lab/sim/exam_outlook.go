@@ -10,7 +10,7 @@ import (
 )
 
 // An outlook is what a network could do under some faults. It follows from the schedule, the distances
-// and the prices alone, never from what an engine did. docs/simulator.md derives the bounds.
+// and the prices alone, never from what an engine did. journal/random-exam.md derives the bounds.
 type outlook struct {
 	*weather
 	// sound tells for each validator whether it is of the healthy, connected quorum. It is nil without one.
