@@ -111,3 +111,44 @@ taken over from earlier rules. 60 histories under versions 1 and 2, with 318 pen
 
 Left open: a block's payouts are bounded at 2,000 holdings, and not by how many lots those have. With `downtime_outcome = jail`, a report that comes after
 the unjailing still changes nothing.
+
+## The fine points in release 0.4.0
+
+Evidence is the two votes and an *anchor*: the certified header of that height or the one before, which
+names the set and its P. At height 1 the genesis does that. The provider checks every signature and reads
+the stake from its own history. Evidence is in time if each set that it needs is at or above the horizon.
+If the horizon has passed the anchor but not the offence, relays and `evidence submit` use the header of the votes' own height, from a node of that ledger.
+
+Evidence of a retired ledger is in time for just as long. So are its reports of downtime. Relays bring what is left in its outbox for as long as
+one of its nodes runs, even one that has restarted alone. The provider takes that ledger's packets while their signers are liable, but no transfer in them.
+
+Evidence at a P that is recorded is a duplicate, and is turned away before a signature is checked. A penalty for downtime
+takes further reports in the same way. One that comes after the validator is unjailed raises the penalty of its own outage, and does not jail it again.
+
+A holder pays with stake that was bonded at a proven P, wherever that is now: bonded, unbonding, redelegated, or
+redelegated and then unbonding. The charge is spread over those places in proportion, up to what they still hold. Other stake pays nothing.
+Redelegated stake cannot be redelegated again until the horizon passes it. `harbor stake slashes` shows what an account has lost.
+
+Versions 1 and 2 of Harbor's rules charged the stake of a single P. When the provider moves to version 3, a penalty that is under way
+finishes by the rule above, and a settled one takes further evidence by it. What a holder has paid counts, and nothing is given back.
+Version 1 did not record who paid, so a slash that burned anything then can be raised only until the horizon passes its P.
+
+| What | Limit | Past it |
+| --- | --- | --- |
+| A packet | 4,096 entries, 512 KiB | The relay brings several |
+| Packets and evidence in a block | 64, 2 MiB, apart from transactions | They wait for the next block |
+| Evidence that a consumer records | 16 a block | It waits for the next block |
+| | One piece for each offender and P. Past 128 unmatured ones for an offender, only evidence about the last 64 blocks | It goes only straight to the provider |
+| | Against an unmatured P, among its last 128 sets | It goes only straight to the provider |
+| Evidence against one validator that goes straight into a provider block | 16 | It waits for the next block |
+| Evidence that waits in a node's pool | 64 for each ledger, and 16 for each signer | An older height displaces that signer's newest, and a signer with few pieces one with many. Any other must be sent again |
+| One consumer's reports in a provider block | 192 look-ups of a set, one or two a report | The rest, and the acknowledgement, wait |
+| Holdings paid in a block | 2,000 | They are paid in the next blocks |
+| Holdings slashed in a block | About 4,000. Every eight lots count as one more holding | The sweep goes on in the next block |
+| Lots that one holder's charge is spread over | About 4,000 | The holder pays from that many at a time |
+| One account's changes of stake with one validator, above the horizon | 512 blocks with any, and 512 lots | It can still undelegate, or redelegate all. The lots move with the stake, and the target may then hold 1,024 |
+| One account's withdrawals from one validator, under way | 511 | It can still undelegate all that is left |
+
+A holding is one account's stake with one validator. Its lots are the parts of that stake that came or left in different blocks.
+
+A consumer drops an outbox entry once the horizon shows that the provider has read it. After a notice of retirement it drops none.

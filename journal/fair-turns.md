@@ -92,3 +92,24 @@ equal validators that is one block in 50, where the duty is one in 20. Both need
 
 A ledger on older rules must keep the old schedule, to agree with nodes of the last release. A validator that already leads every
 block there can put off the move to version 3, which a leader of round 0 has to offer. That was [fixed later](bug-known-12-minority-keeps-old-rules.md).
+
+## The exact rules of a downtime window
+
+1. A validator's window opens at a block that it misses, and pauses while the validator is outside the set. An unjailing drops it: the update that gives
+   the validator its seat again tells the consumers, so an outage after jail has a whole window of its own.
+2. The window closes, with no penalty, as soon as the validator has attended 5% of its length.
+3. If it runs its whole length instead, it is reported. The report waits until the leaders that have left the validator out hold over a third of the power.
+   An attendance clears that list, except in the second half of a window that was never paused.
+4. A window that was paused also counts each leader's misses, from 512 blocks before its end. It is reported once those beyond any third of the power reach 256, or half of a shorter window,
+   and outnumber the blocks attended meanwhile.
+
+So no minority can report a validator that attends. One that stops is reported after one window, or a little later if the window is too short
+for that many leaders to have had a turn. A paused window ends only at a missed block, so a validator that comes back mended is not reported.
+
+An outage is charged at two P's: that of the window's last block, and that of its **onset**. A stray miss can open a window before the outage, so the onset is the first miss after
+all that the validator attended in the window's first tenth. Its last block before it loses its seat is never the onset. A consumer puts the onset in its outbox as an entry of its own,
+right after the report. A block that was counted before version 4 of the rules is never the onset, because those rules
+[did not record which blocks were missed](onsets-before-version-4.md). So a holder who left during such an outage, before the upgrade, does not pay for it.
+If the onset's P is no longer liable, the lowest that is, and at which the validator had a seat, takes its place.
+Windows that began within `launch_grace`, or that span an unjailing, do not count. Under version 3 of the rules any attendance clears the list, a report proves only
+its last P, and one that comes after the unjailing is dropped.

@@ -93,3 +93,32 @@ By default it is `null` while a consumer has yet to acknowledge, since only a vo
 | `stake` | What the slash was computed on: the sum of those amounts over all holders |
 | `proven_heights` | At how many provider heights an offence has been proven |
 | `raised_from` | The slash's earlier amounts, if later evidence raised it |
+
+## The exact waits in release 0.4.0
+
+outage from using up the time in which evidence can be recorded. To keep its state small, a consumer
+times at most 1,024 values of P in a period, so one may mature a thousandth of the period late.
+
+A vote cannot be undone, so first try to bring the consumer back. One that runs again can still be called late for up to `maturity_period`.
+
+A consumer is late once its acknowledgement lags by ten blocks, `maturity_period` ÷ 256, and the shorter of an hour and half of `maturity_period`. A vote can be in time only if
+`unbonding_period` is over that lag + 2 × `maturity_period` + `trust_period` + `clock_allowance`. A devnet's is not.
+
+With a `retire_after`, the provider gives the notice by itself. An outage of all relays for that long then ends a healthy consumer.
+
+A wait that is under way keeps the longest period that has been in force since it began.
+
+| Setting | What keeps the old value |
+| --- | --- |
+| `unbonding_period`, `maturity_period` | Stake that left by the block of the vote, even if a consumer learns of both in one packet |
+| `retire_after` | The deadline for acknowledging every block up to the vote. `never` is not a deadline, so a vote that replaces it applies at once |
+| `trust_period`, `clock_allowance` | The provider's wait before it retires a consumer. The lease itself shrinks, which only halts a consumer sooner |
+| `launch_grace` | Every ledger that has launched |
+| `downtime_window` | Every window that is open |
+
+No vote restarts a wait. One that lengthens a period puts off a retirement by as much as that period exceeds its longest value since the notice.
+After a vote on `block_interval`, the blocks that are left of each wait are counted again at the new interval.
+
+The horizon passes heights in order, so stake that leaves just after such a vote waits behind what left before it.
+Version 1 of Harbor's rules lacks most of this protection, and does not count blocks in `unbonding_period`. Both apply to waits
+that are under way when a ledger moves on from it.

@@ -67,3 +67,34 @@ When a backlog changes the set too much for one packet, the first relay halved i
 That looked good enough for so rare a case. But each step costs the consumer a block, and in a test with
 three changes of the whole set among twelve updates, halving took four blocks where three do. The relay now
 bisects for the longest step. That costs it a few more certificate checks, and the consumer none.
+
+## What a relay brings in release 0.4.0
+
+| | Built into each validator | `harbor relay` |
+| --- | --- | --- |
+| Talks to | The validator's own nodes | The nodes in the profile, moving on when one fails. It follows validators that move |
+| Acts | 500 ms before one of those nodes leads, and again at the provider's next block. Also when one is halted, or has new evidence | At those times, and at every provider block |
+| Needed | Yes | Only if validators' relays fail |
+
+| A relay brings | When |
+| --- | --- |
+| New log entries, [transfers](../docs/transfers.md#how-it-works) and evidence | At the first chance. A backlog of minutes is one packet |
+| A heartbeat, or an acknowledgement alone | Once the receiver's newest is older than a fifteenth of the shorter of `trust_period` and `maturity_period`, or than 30 s. The wait is at most an eighth of `retire_after`, and for a heartbeat a third of `trust_period` less `clock_allowance` |
+| A consumer's header that acknowledges nothing new | Once it is that old itself and still the newest, so that it becomes [the tip](../docs/cross-chain.md#the-tip) |
+| The confirmation of transfers | Once 1,024 await it, or after 30 s |
+
+Large certificates cost more to check, so they go less often. A heartbeat waits another fifteenth for every 48 signatures of its certificate, and an
+acknowledgement for every 20, but neither longer than 30 s in all.
+
+A consumer takes a packet on these terms:
+
+1. The header is newer than the last one applied. A repeat is turned away before any signature is checked, unless it is the newest and proves new [transfers](../docs/transfers.md#how-it-works) within the lease.
+2. The updates chain from the consumer's place in the log to the header's. Some may be repeats, which a node cuts off
+   before it pools the packet; none may be missing.
+3. The header's certificate is a quorum of the provider's set at that block. The consumer works that set out from the updates of earlier blocks.
+4. Those signers hold over a third of the set that the consumer trusts, the one after its last update.
+
+A packet is **fresh** if its header is at most `trust_period` older than the block that applies it. A fresh
+packet makes its height the new P, and its set signs from the next block. An older packet moves only the consumer's place
+in the log and the set that it trusts, and not its P. So a consumer is never handed to validators that have since gone. An old
+heartbeat is refused.

@@ -143,3 +143,39 @@ Copy it too for a retired ledger with blocks above its tip, which nothing proves
 
 A held node cannot close its ledger, so release it. If too few validators can close one, `consumer show` says so, and you wait for
 their vote.
+
+## The exact rules in release 0.4.0
+
+A validator's node of a retired ledger signs no vote, and answers readers without a quorum. It answers no query while it lacks the ledger's last block.
+Until that is recorded, it needs the tip, and any block that over a third of the power has claimed. It fetches no block past the recorded end,
+and if it already holds one, it answers no query at all: its state then has transactions that were undone.
+
+Neither closings nor a vote can name a block below the tip. A takeover gives only a height, so its record may lack the hash and the state root.
+
+Closings count only from the set that would sign the next block, and only with stake behind them:
+
+| That set | The provider needs |
+| --- | --- |
+| Is still liable | Closings from over two thirds of its power |
+| Has been paid, as after a long halt | The same, but only from members that are still validators, each with its present key. Within any quorum of the old set, those who closed must also hold over a third of the present stake |
+
+The height must be that of the newest block whose state the host can get. Without `--height`, the command tells you which that is.
+It refuses if you have seen a later block, or a node claims one, unless you pass `--force`. The vote passes once over two thirds of the power has named the same
+block. Until then a validator can vote again, or take its vote back with `--withdraw`. A vote lapses after 7 days, with its voter's seat,
+or when the provider reads a later block.
+
+The provider records ends from version 5. As it moves to that, each ledger that has a successor gets its record from the takeover.
+For the others, upgraded supervisors send the closings that their nodes have signed or kept. Until the provider has moved, a retired ledger's
+last transactions stay `unknown`, and an upgraded validator approves its successor only with `--force --state`.
+
+A transaction is valid in the two minutes before its expiry. A later block normally proves that it has expired, but a
+retired ledger makes none. Its [end](../docs/cross-chain.md#the-end-of-a-ledger) takes that block's place.
+
+| The transaction | Both clients and `harbor` say |
+| --- | --- |
+| Is in a block up to the end | `succeeded` or `failed` |
+| Is in a later block, which a vote or a takeover gave up | `undone` |
+| Is in no block up to the end, and has expired | `expired` if a quorum closed the ledger. After a vote or a takeover it is `void`, since a block that no node shows may have held it |
+| Is in none, and expired before the newest block | `expired` |
+| Became valid only after the retirement, and has expired | `expired` |
+| Any other, while no end is recorded | `unknown`, with the retirement and the last height searched |
