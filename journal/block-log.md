@@ -134,3 +134,31 @@ Two things do follow the number of blocks, by arithmetic. The list of segments t
 not pruned. The provider's state holds its history back to the horizon, so it grows for one `unbonding_period`: 15 bytes a block,
 and with 150 validators 0.5 to 1.8 KB more for each block that moves stake. Over 21 days that is 27 MB, and 0.9 to 3 GB if every
 block does. The state root covers it, so only new rules could shrink it.
+
+## Recovery, case by case
+
+| What happened | What the node does |
+| --- | --- |
+| A crash tore the last write | It keeps every whole block and journal record before it, and cuts the rest |
+| A crash tore a block that was being voted for | It drops the block. The vote never left the node, though its signer may remember it |
+| A long stall's `voted` has no room for its shorter copy, `voted.new` | It deletes the copy, and votes on in the old file |
+| A flushed byte of an `.open` segment is damaged | The start finds it. That block is fetched again, and later ones are kept |
+| A byte of a `.sealed` segment is damaged | The first read of that part finds it, and answers that the block is absent. It is fetched again |
+| A validator set is damaged | Each block of that segment that depends on the set is fetched again when it is read |
+| A sealed segment's index is damaged, or on a bad sector | It scans the file instead, and fetches what it cannot read |
+| A sealed segment has a bad sector | It fetches those blocks into a copy, and keeps the file until that is whole |
+| An `.open` segment or `voted` has a bad sector | A write may find it, and stop the node. The next start [sets the file aside](../docs/storage.md#bad-sectors) |
+| A read of a pruned segment fails | It keeps the file until that reads whole, or until peers have sent its headers and the horizon has passed them |
+| A segment is cut short or deleted | It fetches the missing blocks again, the newest first |
+| Both heads of a frame in an `.open` segment are lost | The file is read up to there, as if the disk were older, and the rest is fetched again |
+| A snapshot is damaged | It falls back on the older one, then on the first state or a peer's snapshot |
+| A snapshot cannot be read | The same, but it keeps the file |
+| A snapshot is of a later format or later rules | It stops with the cause, and deletes nothing |
+| `voted` is damaged | It keeps the blocks before the damage. Its [signer](../docs/consensus.md#the-signer) still remembers its votes and its lock |
+| A file of the account index is damaged | The start, a search or a merge finds it. The node logs the file's name and indexes that file's blocks again. A file has at most about 3.5 GB. A search that finds it fails as `unavailable` and names the file |
+| The disk is full | It stops with the cause. Free some space, or [turn pruning on](../docs/storage.md#pruning), and start it again |
+| A flush fails | It stops with the cause. The next start writes the `.open` segments and the journals again before it believes them. A snapshot whose flush failed is deleted |
+
+After a failed flush, Linux keeps serving the lost pages from memory and never writes them. A node cannot tell that
+this has happened, so every start writes those files again, in place: at most 512 blocks for each open segment.
+If a start then fails with `input/output error`, unmount and mount the file system, or replace the disk.

@@ -152,3 +152,12 @@ Version 1 did not record who paid, so a slash that burned anything then can be r
 A holding is one account's stake with one validator. Its lots are the parts of that stake that came or left in different blocks.
 
 A consumer drops an outbox entry once the horizon shows that the provider has read it. After a notice of retirement it drops none.
+
+## Two offences of one validator
+
+  Time for which [a penalty holds the horizon back](../docs/cross-chain.md#long-sweeps) does not extend the deadline for further evidence against the same validator.
+- **Someone must see both votes.** Nodes report what reaches them, and anyone can use
+  `harbor evidence submit`. Nodes watch the last eight heights. More than four rounds back, they notice only two late votes that come one after the other on the signer's own link.
+- **Double-signing and downtime are separate offences,** so a validator may be slashed once for each.
+
+- **A holder pays at most what it has left.** If earlier slashes took it, less is burned; nobody covers

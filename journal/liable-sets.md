@@ -92,3 +92,32 @@ snapshot fetches them. Only headers that every node pruned under release 0.1.0 a
 
 An old receipt may need nodes to prove its block. The profile then keeps the block's hash in `proven_blocks`, so that the receipt verifies offline.
 `VerifyReceiptAnew` first brings the checkpoint up to date, so that the hash is kept for later checkpoints too. `former_ledgers` lists ledgers whose names have passed on.
+
+## What a client and a node believe, case by case
+
+| A header's signers | Are believed |
+| --- | --- |
+| Hold over a third of the checkpoint's power | At once |
+| Are a later set of the provider | Once the provider's headers lead to them from the checkpoint |
+| Are an earlier set, such as a halted consumer's | While the provider's horizon has not passed them |
+| Are any other | Never. The header is believed only if it is an ancestor of one that is believed |
+
+- **A checkpoint expires.** A profile's `trust_for` is at most two thirds of `unbonding_period`. After that the
+  client refuses to work, and you need a newer checkpoint from a source that you trust. When a vote shortens
+  the period, `harbor` lowers `trust_for` in its home, and a node goes by its newest block's periods; a program that keeps its own profile must do so itself.
+  After a vote for a longer period, `harbor` raises it only together with a checkpoint from after the vote.
+  A devnet's checkpoint never expires.
+
+- **A retired ledger verifies for ever up to its [tip](../docs/cross-chain.md#the-tip),** which is its last block once closings or a vote have ended it.
+  Later blocks verify only while over a third of the present power signed them, or their set is still liable. A receipt from before the tip needs a node of the ledger for the headers in between.
+
+A node starts from the checkpoint in its home's profile, which a running validator renews every ten minutes.
+A node that is catching up meets sets that are older than its checkpoint. It believes such a set in two cases:
+
+1. Every quorum of that set holds over a third of the checkpoint's power.
+2. The provider proves that the set is still liable.
+
+Otherwise the node finds a later header that liable validators signed, or the ledger's [tip](../docs/cross-chain.md#the-tip), and takes only the blocks and snapshots that are its ancestors.
+
+- **Every node stops once both its home's checkpoint and its newest block are older than `trust_for`.** Run `harbor network join` with a newer file.
+  The node of a halted consumer needs no help: its supervisor keeps renewing that checkpoint, and the running node takes it up.

@@ -27,3 +27,16 @@ Spin finds no fault in 3,659,069 states when two of four lose their disks at onc
 
 **What R4 does not give.** The two have also forgotten their locks. If they and a third have committed a block that no survivor has flushed yet, they can
 help to certify another in a later round. That is by reasoning: a search with three rounds did not end in 280 s. So a validator that lost data still counts as faulty until it has recovered. [Rule R8](restored-locks.md) later gave the locks back.
+
+## The promise in full, in release 0.4.0
+
+- **A node cannot make its validator double-sign,** even if it runs a hostile program, while the signer has its record.
+- **Restoring homes from copies forks no ledger,** however many are restored at once, if no validator is faulty. The ledger keeps every saved block, or it waits.
+- **Beside faulty validators, one that lost its signer's record counts toward their third for a while,** because it has forgotten what it voted for. So does one whose
+  record was restored from a backup. That lasts until it has flushed a final block at the highest height that it had voted in. If two validators' recoveries
+  overlap, both count until both have done so. So replace or restore homes a few at a time, and let each validator vote again
+  before the next. A crash or a power cut loses no flushed data, and does not count.
+- **A validator whose record is missing or is a copy does not vouch for itself.** It signs and answers only once over two thirds of the other validators'
+  power has answered it. So among four equal validators it waits for all three, and with one restored and one down the ledger waits too.
+  Nor do such validators vouch for each other: if they hold over two thirds of a set, present or past, they wait for a later set or for their operators.
+  A disk that was rolled back whole, or the original of a home that has run elsewhere, is noticed only by a block that holds its later vote.

@@ -38,3 +38,13 @@ Copying into a running engine would save that restart, but would add a second wa
 `TestAnOpenSegmentWithABadSectorIsKeptUntilAllItsBlocksAreBack` tries each sector, with a power cut at each of the first eight changes.
 
 About 380 lines came, with no message or marker. The one new wait uses the 4 s after which a ledger counts as stalled.
+
+## What becomes of such a file
+
+The node never changes a file that it has set aside, and reads it again at each start. It deletes a segment once it has all 512 of its blocks again.
+You may delete any such file once the ledger is making blocks and the node has caught up.
+
+If no other node has the blocks, the ledger waits. A node without new blocks tries the bad sectors every 4 s, and restarts if the error has passed.
+If the error lasts on a ledger's only node, stop that node and put a whole copy of the file in place of the one that was set aside.
+
+A start fails if the disk cannot rename the file, or if eight files of that name are aside already.

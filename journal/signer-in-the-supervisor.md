@@ -134,3 +134,25 @@ A signing key that you put in a home without its record causes the same wait. If
 The signer notices that its record has been copied, and cannot tell a move from an old backup. Step 3 is your word that this copy is the newest and the only one.
 If you leave it out, the validator behaves as after a restore. You can also run it later, while the validator waits.
 A founder who runs `validator init` on one machine and starts on another needs it too.
+
+## The files in release 0.4.0
+
+The record also names its own file, by inode and time of creation, and says when it was written. That is how a copy knows that it is one.
+
+An empty file `signed/0/begun-ID` says that a consumer has had a record, so that a lost record is not taken for a new ledger.
+Another, `signed/made-KEY`, says that a signing key was made in this home, and not brought from a backup.
+
+Releases before 0.4 kept all this in `votes` in the node's folder, and noticed a lost folder by two empty files: `whole` there, and `signing/ledger-ID.ran`. Before such a node starts, its host:
+
+1. Merges the votes, the lock, the closing and any loss into the record.
+2. Deletes `whole`, so that release 0.3 knows that it lacks later votes, should it run again.
+3. Renames `votes` to `voted`. A crash before this step only repeats the others.
+
+The `.ran` file is deleted once the ledger has reached version 5 of the rules, which 0.3 cannot run. The empty file `signed/ID/rules-5` notes that.
+
+Two files in a node's folder remain for release 0.3:
+
+| File | Holds | Format version |
+| --- | --- | --- |
+| `closed` | Nothing. Only release 0.3 needs it, to know after a rollback that the validator has promised to [sign no more](../docs/cross-chain.md#closings) | |
+| `closings` | On a retired ledger: whether peers have claimed a block that the node lacks, and a checksum. Release 0.3 also kept validators' closings here, which the supervisor sends to the provider. A damaged file counts as empty | |

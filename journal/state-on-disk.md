@@ -72,3 +72,20 @@ keys, cut by size alone. That costs 3 bytes an entry, and a manifest that is tru
 A million accounts make a file of 34 MB. Writing it first took 296 to 415 ms, mostly waiting for memory. Reading
 eight levels ahead brought that to 170 to 200 ms, in 1.2 MB. Loading takes 0.53 s, and checking and loading chunks
 from peers 1.0 s (`go test ./internal/storage/snapshot -run '^$' -bench . -benchmem -cpu 2`).
+
+## When a snapshot is written
+
+| A snapshot is due at every | If the transactions since the last one number at least |
+| --- | --- |
+| 30th block | 260,000 |
+| 120th block | 150,000 |
+| 600th block | 0 |
+
+Each ledger counts from a different height, so a validator's snapshots are spread over time.
+
+Loading a file checks every part and then the root. A chunk has at most 2 MiB, a manifest 39 MiB, and a snapshot 196,609
+chunks. Those hold 36 to 48 GiB whatever the keys, and a state's limit is at most 32 GiB. If the provider's own history ever takes its state
+past that, its nodes log an error and go on without new snapshots.
+
+An export and a first state have this format too, so a client fetches such a file up to 64 GiB. A state of 8 GiB, in values of 1,000 bytes, makes a file of 7.6 GiB.
+`go test ./client -run AFullState -timeout 1h -args -state-mib 8192` fills a ledger that far, and writes, restores and exports its state. The export needs disk for two such files.

@@ -114,3 +114,27 @@ another candidate. All fall within the first nine seeds. The script for this fas
 
 Cutting the power at every operation found an old fault. A block and its new set share a write, and a crash could spare the block alone. The
 node then counted a block that it could not serve, and would not vote at its height. Such a block is now dropped.
+
+## The writes of one block in release 0.4.0
+
+A validator must have a block on its disk before its proposal or prepare leaves, so that a locked block survives a
+power cut everywhere. It writes the block straight to the log, and adds the certificate later.
+
+| When | What is written | Where | Flush |
+| --- | --- | --- | --- |
+| As each part of the block is run | Its packed transactions and results, from 16 KiB at a time | Segment | None; Linux is told to start writing |
+| Before the proposal or prepare leaves | The rest of the block, and that vote | Segment, and the signer's record | One each, at the same time |
+| Before the commit leaves | That vote and its lock | The signer's record | One |
+| Before receipts leave | The certified header | Segment | One |
+
+Readers see nothing of a block until the last step. A follower takes only the first step and the last. A block that never becomes final stays in its
+segment as dead bytes, at most two such blocks for each height.
+
+Three kinds of block are written twice, first to `voted` and then to the log once final: a block under 16 KiB, a second block at
+the same height, and one that the node has not run in that round.
+
+Sealing a segment comes after the receipts. A snapshot goes to the disk 512 KiB at a time, so no block's flush waits behind all of it.
+At 2,000 payments a second over a million accounts, a node writes about 30 GB of snapshots a day, besides its log.
+
+A segment is deleted only once that file is flushed. On a full disk the file is written over `pruned.reserve`, and the segment's own
+file becomes the next reserve. A node makes its reserve when it seals a segment. One that has none yet stops until you free a few MB.
