@@ -79,3 +79,45 @@ If it did not, the node would say that it is stranded.
   carrier's link paused. Hence the six votes a round.
 - **Not a cut at all.** Two random exams failed because some validators had benched a leader, skipped it, and sent their transactions only to the next. The others let its block stand.
   They now send to both.
+
+## The rules in release 0.4.0
+
+1. A leader greets its round with an empty part, straight to everyone. At intervals of 250 ms or less it does not, and its proposal serves instead.
+2. A validator seeks a carrier when it has a reason from the table below. It asks four peers, spread by distance, and then four more at gaps that double.
+3. A peer answers with something that the leader signed in this round, if it has had that directly and its own path to the leader is sound. The first peer to bring news is the round's carrier.
+   If the leader's own link then catches up, it was only slow, and the ride ends at once.
+4. Otherwise the ride lasts until 16 blocks have had no need of it, so the next leader beyond the same cut costs no search. A validator has three carriers at most.
+
+A word from the leader is **overdue** when it is late by a quarter of the [patience](../docs/consensus.md#leaders-and-time). That word may be the greeting, the next part or the proposal.
+
+| Reason to seek | Why it shows a cut |
+| --- | --- |
+| The path to the leader is **broken**: there is no link, or the leader's machine has not acknowledged some bytes within a round trip and 50 ms | A slow or frozen process's kernel still acknowledges. This counts even while the leader is heard, since votes and transactions would not reach it. Only Linux reports acknowledgements |
+| Helpers have brought a part, but the leader's own greeting is overdue | The greeting left first |
+| Any word is overdue. This is only a **suspicion** | The kernel may need longer to find a cut than the round waits. It never finds one that stops the leader's data and lets its acknowledgements pass |
+
+On full machines every leader is late, and questions would add to the load. So a validator stops suspecting as soon as an overdue word comes after all, for that round and the next.
+A suspicion also asks only the first four peers, and only while the patience is under 800 ms, unless a round has been skipped or a cut has lately been found.
+
+A faulty leader can feign any of these reasons, but only for its own round. By being late it can end the suspicion for one more.
+
+| What | Goes | Checked by |
+| --- | --- | --- |
+| Parts, shards and proposals | To the rider, unless it hears their sender itself | The leader's signature. A carried proposal has a **seal**, a signature over all its fields |
+| Certificates | To the rider. Those of skips also go to its carriers | Their votes |
+| Prepares and commits | To the collectors and leaders that the rider does not hear | Both the carrier and the receiver check the signature on arrival. The offer in a commit has its own seal |
+| Skips | To the next four rounds' leaders. While the round will not end, four peers at a time also carry it to those whose path is broken | The same |
+| Transactions, packets and evidence | The carrier adopts them, as if a client had brought them | The carrier, which answers for them |
+| The positions that [a return to signing](../docs/consensus.md#starting-from-any-disk) needs | A validator that may not sign yet sends a `Call` to four peers each second, for up to 16 validators each. The peers bring back their `Answer`s. A peer that is cut from some of those validators hands their part to one other peer, and puts its own key first to show that the call must go no further | The signature, over a nonce that the caller drew at its start |
+
+These rules keep a faulty carrier or rider from doing harm:
+
+| Rule | Why a minority cannot bend it |
+| --- | --- |
+| Whoever hands over something that fails its check is dropped | The signer's own vote is neither displaced nor blamed |
+| Only a peer that was asked can become a carrier | The rider chooses whom to ask |
+| A carrier is replaced if its round is skipped, the rider has to fetch the block, or the block has room but none of the rider's transactions | A bad one delays its rider by a block. It is kept until another answers, so a false doubt costs nothing |
+| A carrier takes 16 riders, and prefers the seats that follow its own | Every validator comes first at some carriers |
+| What a rider gets comes out of its allowance for answers, and what it sends out of its budget | It gets no more than it could ask for anyway |
+| A carrier takes six votes a round from a rider, and one skip from anyone else | Receivers charge the carrier for each message, and riders cannot run up that debt |
+| A carrier passes on eight calls a second, one for each caller, and only the answers that it has asked for | The same. A caller that is passed over asks other peers a second later |

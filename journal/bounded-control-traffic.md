@@ -98,3 +98,21 @@ So the number of durations did not fall.
 ## Slower than 0.3.0 under two faults at once
 
 On real processes, with 30% of the power dark and one-way cuts among the rest, the longest gaps were 4.2 to 5.1 s, against 1.9 to 2.1 s on 0.3.0. That is three runs, one of them after the last change to seeks. The cause is not traced.
+
+## Who still speaks to everyone
+
+A network that answered delay with many messages would add to its own load, and not recover. So a validator that waits sends to a fixed number of peers, whatever the size of
+the set. Only leaders and collectors speak to everyone. These are the exceptions:
+
+| Message | Goes to | When |
+| --- | --- | --- |
+| `Echo` | A third of the power, once in 5 s | A client reads from the node, and no block has come for 5 s |
+| `WantWhereabouts` | Everyone | A client wants a proof that no block can give |
+| `Status` | Everyone | A link is new, or the node has caught up since its start |
+| `Spare`, `Late` | Everyone | The ledger goes on while the sender lags, which under a third of the power can do at once |
+| A packet, in a `Forward` | Everyone | The ledger is halted, and the round that should take the packet does not end |
+
+`TestNoFaultMakesEveryoneTalkToEveryone` in `internal/lab/sim` holds the simulator's nodes to a bound through freezes, restarts, cuts and a stall.
+
+When a third of the power is down, every other validator's skip is needed, and one that is more patient than the rest would hold up the round. So half a patience after
+a third has skipped, a collector sends those skips to whoever is still missing. It does that once in a round.

@@ -62,3 +62,36 @@ One budget for each key let a second process with a validator's key get the real
 With `ca05f7c` the others' p99 was 1.6 s, but the region's own users needed 13.8 s. The traces showed two waits. For 5.8 s nothing arrived: the far side still held links that were dead at the
 near side, and refused new ones as duplicates. Links now end after 5 s without an acknowledgement, and a knock makes the old link show whether it is alive. Then blocks came one a second, because the only peers
 known to hold them were the few that had sent shards, and those were resting. A peer that was level when it last spoke is now taken to hold what a third of the power has passed.
+
+## Each wait in release 0.4.0
+
+| Rule | Why a minority cannot bend it |
+| --- | --- |
+| **The grid.** Blocks are due every `block_interval`, by the median of the validators' clocks. Each ledger has its own offset, so that one machine's nodes take turns | The median lies between two honest clocks. A node still judges a block's stamp by its own |
+| **Patience.** Every timeout is a multiple of 1.25 times the median time from due to final of the last seven blocks, between 200 ms and 3 s. It grows by half with each round, up to 10 s. If most of the others took longer than that to join a validator's skip, the next round starts from that time, which also counts as one of the seven. A collector of skips goes by half of the power, and any other validator by half of the collectors | Faulty leaders seldom have four turns in seven, and seven blocks later those are forgotten. One honest collector ends the wait as soon as the honest have skipped |
+| **A node that runs late waits longer.** Its patience is at least eight times the delay of its own timers. That takes effect at once, and for later heights fades by half a second each second | It times only itself, and what a peer can make it do is [budgeted](../docs/peer-protocol.md#what-a-peer-may-cost) |
+| **An overdue leader is skipped.** The next table has the waits | Each validator goes by its own timer, and a skip takes a quorum |
+| **A leader that has gone is skipped at once.** It has gone if it has no link, has itself skipped, or has said that it is over three blocks behind and not attended since | That is the leader's own doing or its own word |
+| **A leader that withholds gets half the wait.** That applies once a validator has the proposal, and has asked the leader twice for a part that it still lacks | An honest leader answers the first request, whatever its helpers do |
+| **Silent leaders share one wait.** When a round is skipped, the leaders of the next four speak to everyone. One that does not gets a crossing and half a patience from that round's first skip, or from 400 ms before its end if that is later | Any message of its own clears it. A node that did not hear a leader whose skip is in the certificate blames its own links, and marks nobody |
+| **An absent leader must greet on time.** One that has missed the last two blocks, and said nothing since, gets a round trip and half a patience from the start of its round. One missed block is enough if the path to it is broken | Two faulty leaders in a row can leave it out. But any message of its own clears it |
+| **A leader that nobody can reach is skipped early.** If the path to it is broken and it has said nothing at this height, it gets a crossing and half a patience from when the search for a carrier has reached its peers. After round 0 it gets no wait, unless its skip is in the certificate or a cut is known | The kernel judges the path, and any word of the leader clears it. A skip still takes a quorum |
+| **A third is joined.** A leader or collector joins a skip that at least a third has sent, counting those that have gone. The leader's skip then tells everyone else, or [a collector does](../docs/peer-protocol.md#how-a-round-is-skipped). In round 0, a leader that is present keeps half of its time | No quorum forms without that third, and one of it is honest. The halving covers an honest one whom the faulty have kept in the dark |
+| **Beyond a cut, nobody counts as gone or silent.** That holds for 16 blocks after a carrier has shown a validator to be alive but out of reach. It covers each validator whose link has not spoken since, until its own turn has passed without a word | A faulty validator can feign a cut. A dead leader then costs the ordinary wait, once |
+| **The bench.** A leader whose last two turns each took over twice the patience is skipped at once in round 0. That lasts 30 s, and twice as long after each further late turn, up to 16 minutes | Each validator keeps its own bench, which never holds a third of the power. A leader that is on time keeps its turn unless a quorum has benched it |
+| **Time to gather.** The leader of a later round waits 70 ms for the transactions that were held up, and the next height's waits 140 ms. Both shrink with an interval under a second | It is a constant, and follows only a quorum's skip |
+
+| A validator sends *skip* if | After |
+| --- | --- |
+| The leader sends no part | 250 ms, or a quarter of a longer interval, and then one patience. This can be before the block is due |
+| The proposal does not come | One patience from the due time |
+| A proposal gets no certificate | Three times the patience, or half of that if the leader has gone |
+| The block is invalid, is stamped too far from the clock, or is not that of the validator's lock | No wait |
+
+A validator adds its round trip to the leader, up to 400 ms, and up to twice its patience while it is still busy with the block itself.
+A leader gives up its own turn for want of links only if they reach no more than a third of the power. A halted ledger without a packet runs no timer.
+Nor does one whose newest block is over `clock_allowance` ahead of most clocks, as after they have been set back: it waits until they reach that block.
+
+The next leader needs the last block in time, and does not rely on that block's leader for it. Every validator sends it
+its commit. Once those hold over a third of the power, it asks two of the nearest committers for the block and certificate
+that it lacks, or one if the parts may still bring the block. It then asks two more at a time, until it has both.

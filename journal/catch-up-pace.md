@@ -36,3 +36,16 @@ On a link that the peers share equally, with 150 blocks or 50 chunks:
 delivered, or else is drawn by power, and 100 blocks take 4.3 s.
 
 **Forgetting a late question after 16 s.** At 20 KB/s the first chunks take longer, so the node never saw a whole answer from which to learn, and gave up each restore after 5 s. A question now stays for a minute, and a download's patience doubles.
+
+## The rules in release 0.4.0
+
+A node without a seat, or a host that stands by, may take itself for caught up on the word of most of the validators that it meets, once it has a block that is newer than its start.
+
+| Rule | So that |
+| --- | --- |
+| It asks validators first, whatever other peers have been asked. Those take turns, and a new link waits longest | Peers without stake cannot delay it, nor hide the only one that has a block |
+| All unanswered requests share a budget of bytes, which grows with prompt answers and halves with a late one. Only what it needs next is asked for twice | It does not flood a thin link |
+| Two blocks behind, it leaves its carriers and asks for blocks in no other way. If it stays too far behind to hold the parts of new blocks, it asks validators to send it none. It does not ask while its link is idle | Copies and new blocks do not take the link from those that it needs |
+| If asking for copies has not helped, it takes its link for **thin**. It then gives each block 4 s to come by its parts, and seeks no carrier for a leader that it has heard within 2 s. It stops once a copy comes quickly, or a round may have needed its vote | It stays level on a link of 1.2 times its need, after missing some dozens of blocks at first. This does not work with quick blocks |
+| If no peer that claims a block gives it, it asks the others in turn, one a second. A follower also swaps a link every few seconds | It finds blocks below a peer's hole, and the one validator that keeps everything |
+| If peers twice drop a snapshot before it is whole, blocks get the link to themselves for a time that doubles | A link that is too slow for any snapshot still catches up, if a peer has the blocks |

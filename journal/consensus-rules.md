@@ -55,3 +55,35 @@ leads under half of the blocks.
 
 A fork by a third or more across rounds leaves no evidence that Harbor accepts. Punishing it needs each
 validator to justify its prepares against its earlier locks, which is a protocol of its own.
+
+## The rules in full, in release 0.4.0
+
+| Rule | |
+| --- | --- |
+| C1 | The round's leader proposes its lock's block, with that certificate, or else a new block. With [quick blocks](../docs/quick-blocks.md#how-they-stay-fast), it may leave the header of round 0 for each validator to work out. |
+| C2 | A validator sends *prepare* for the first proposal of its current round, once it has run the block to the roots in its header, if it is locked on that block or has no lock. A block without a certificate must be the leader's own, at most `clock_allowance` ahead of the clock, and at most that plus the round's timeout behind. It may hold no transaction once the validator's clock is past the lease. |
+| C3 | On a prepare certificate of its current round, it sends *commit*. |
+| C4 | A commit certificate of any round makes the block final. |
+| C5 | On a timeout it sends *skip* to [the leaders of this round and the next four](../docs/peer-protocol.md#how-a-round-is-skipped), and its lock to the next leader. It joins a skip that it has from at least a third, though in round 0 a leader that is present keeps half of its time. Only a skip certificate opens the next round. From round 9 on, no skip is sent until the round has lasted 50 ms for each round past 8, or one second, or with a proposal its whole timeout. While a round will not end, it asks its peers again for what it may have missed. |
+| C6 | A node signs only at its **position** (height, round), which never moves back. Before a signature leaves, the message, the lock and the certificate that opened the position are in [the signer's](../docs/consensus.md#the-signer) record, and any block voted for is on the node's disk. A receipt leaves only after its block and certificate are flushed. |
+
+A validator keeps the first 64 blocks that it has voted for until the height ends, since a peer may be locked on one that it lacks. From round 64 on, a prepare certificate counts only
+once its block has been fetched. So past those, it keeps only its lock's block and its newest, and a long stall does not fill its disk.
+Releases before 0.3.0 lock without the block, so all that one of them voted for stays until the height ends.
+Once those that it keeps weigh 160 MiB, it makes only empty blocks, and prepares one with transactions only under a lock.
+
+| Rule | |
+| --- | --- |
+| R1 | It may sign at (h, r ≥ 1) if a quorum of h's set answered with a position before (h, r−1). |
+| R2 | It may sign anywhere in h if a quorum of the set of h−1 answered with a height below h−1, and a quorum of the set of h with none above h. |
+| R3 | Otherwise it signs only a skip of its current round, without waiting. Skips are never evidence. While a node has neither answers from a quorum nor links to one, it skips only round 0 and the rounds that it leads. The exception is a node under R4 on a halted ledger, whose skips R7 needs. |
+| R4 | A node whose signer's record is lost, or is a copy, does not count itself. A quorum in R1 and R2 is then over two thirds of the *other* validators' power, until it has flushed a block at a height that they cleared. |
+| R5 | At least a third of the power must be among those answers without knowing of a loss. Every certificate has a signer in such a group, who remembers it. |
+| R7 | A halted or retired ledger makes no block. There R4 also ends once a quorum, by R4 and R5, has said that it is **idle** at the node's own position: it has no lock, and has signed nothing in that round. The node's former self then helped to make no block final there, and was no further. A node without a seat at that height needs only a quorum without a lock, in any round. |
+| R8 | A node under R4 has forgotten its lock. At a height that R2 has not cleared, it asks its peers for theirs, and counts only those who speak from a round that R1 has cleared. It prepares a block only once it holds a lock as high as those of a third of the power, none of whom is under R4. |
+| R9 | A node comes under R4 when it gets a block whose certificate has a vote of its own that its signer lacks. It then takes back its answers. Likewise, a peer counts as under R4 while it answers from below a block that it voted for, among the last 16 that the node started with. |
+
+A node that has lost only its data is not under R4, since its signer remembers its votes. It signs again once it has fetched the blocks below its signer's position.
+
+Until R4 ends the node says so to its peers, and does not count toward the third that keeps a node in touch or a halted ledger readable.
+A node without a seat ends R4 too, at the first block since its start whose height R1 or R2 clears, however far it trails.

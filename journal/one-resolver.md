@@ -70,3 +70,15 @@ The first also closes a small hole. Validators that claimed a far height had hon
 
 **Counts.** 434 lines came and 299 went. No message changed. Two timers for requests by hash became one. One duration is new, the 2 s after which a block is asked for by height
 whatever else seems to be bringing it. Without that bound, the new waits could be made endless.
+
+## Each way in release 0.4.0
+
+| It asks for | When | Whom |
+| --- | --- | --- |
+| The missing shards of a part (`WantShards`) | Half of the part is here, and it has got no new shard for 130 to 200 ms. Or a later part has been whole for that long, or no part has got a shard. A slow link lengthens the wait | One peer at a time: a neighbour or a helper of that later part, and then in turn the leader and a peer at any distance. Each gets its round trip, and a wait that doubles |
+| A block by its hash (`WantCandidate`) | Votes have named a block that it needs, and the parts have not brought it | Whoever sent the certificate. Then those who signed it, each once: in turn the nearest, and one at any distance |
+| Blocks by their heights (`WantBlock`) | Peers say that they are past its height, and the other ways have had their time, which is 2 s at most | Validators that claim the blocks, within a budget of bytes |
+
+- A node that is two blocks behind or more asks only by height. So does one on a [thin link](../docs/consensus.md#starting-from-any-disk).
+- A validator does not fetch a block on the word of less than a third of the power, unless that block is overdue. One liar could otherwise have it fetch every block twice.
+- The next height's leader [cannot wait](../docs/consensus.md#who-leads), so it asks by hash as soon as a third of the power has committed.

@@ -84,3 +84,15 @@ new link has one clear meaning: say again where you stand. Bulk is cut into 16 K
 can pass between them, and `TCP_NOTSENT_LOWAT` keeps the kernel from holding megabytes that they could not pass.
 
 None of this was measured across a wide network here, only on loopback.
+
+## Links after a fault, in release 0.4.0
+
+| Event | What a node does |
+| --- | --- |
+| An urgent message gets no answer for 2 to 4 s | It pings the peer, and ends the link after 6 s more of silence. With over 30 links, it spares a peer whose machine has acknowledged the message and whose vote is in the newest block |
+| A short cut heals | TCP sends again within a second, or twice the path's own timeout if that is longer. Before Linux 6.15 the wait can be as long as the cut was, and [carriers](../docs/peer-protocol.md#a-way-round-a-cut) bridge it |
+| A dial gets no answer | It tries again about once a second |
+| A dial is refused | That process is down, and will dial by itself when it starts. So the node waits up to 50 ms for each member of the set, or 2 s if that is longer |
+| A name has several addresses, and one connects but does not answer | After 1.5 s it tries the next. That is how it finds the standby of a frozen host |
+
+A link pings every two minutes or so, or every ten among 150 validators. It also pings within 2 s when the clock at either end is set, and every 10 s while the gap is over 100 ms.

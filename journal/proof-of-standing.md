@@ -104,3 +104,20 @@ The start needs no id, since it skips nothing. Two of the project's own callers 
 
 During an upgrade from 0.3.0, the call may fail with `unimplemented`. A node of 0.3.0 always answers so. One upgraded validator is enough to prove Running, for itself and for
 the upgraded followers that link to it. Stopped needs a quorum that has upgraded.
+
+## The node's side in release 0.4.0
+
+| When | The node | Why no later block can have been final |
+| --- | --- | --- |
+| Blocks are coming, from version 5 of the rules | Sends the hash to the coming leaders. A block lists one hash for each validator that has sent one, and writes their fold into the state | The block was built after the nonce was drawn |
+| The ledger is halted or retired, a block is 4 s overdue, or the rules are older | Calls the roll: each validator signs its **whereabouts** over the hash. That is its position, and whether it has no lock there | A validator locks before it commits. So a quorum without a lock at a height shares an honest member with any certificate of that height |
+| It has no seat, or its own way has taken 2 s longer than a block should | Becomes a caller of one validator, and checks the proof once it holds the block. It tries the next validator after the same time | As above |
+
+A validator under R4, or one that has seen another process with its key, may not know all that its key has committed. It signs no whereabouts.
+So no proof can be had while a third of the power is down, is under R4, or is locked on a block that is not final.
+
+| Bound | Limit |
+| --- | --- |
+| Hashes in a block | One for each validator, 32 bytes each. They take no room from transactions, and a block without callers holds none |
+| Callers at a node | 2,048 through the API, and four for each peer besides |
+| Roll calls by one node | One at a time. The next follows after 200 ms plus 5 ms a seat, or after 2 s if the last proved nothing |

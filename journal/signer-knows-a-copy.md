@@ -87,3 +87,16 @@ So the price falls on every vote, and the gain is one command in a case that los
 
 `TestCopiesOnARealDisk` uses `cp`, `chmod` and `mv` on the real file system. `TestAPowerCutAtAnyMomentLosesNoVoteAndLooksLikeNoRestore` cuts the power 900 times on a disk that keeps times and loses bytes.
 Only ext4 was tried. The code for macOS is compiled and has not been run.
+
+## Each case in release 0.4.0
+
+| What happened to the file | The signer finds |
+| --- | --- |
+| A crash or power cut, or `mv` within a file system | Its own record |
+| A change of owner or mode after a clean stop | Its own record |
+| It was made anew, as by `tar`, `rsync`, or `cp` to another folder or machine | A copy, since inode or time of creation differs |
+| It was overwritten in place, as by `cp` or `rsync --inplace` | A copy. The signer makes a new file at each start and stop. Between those, it sees that the file changed after the record was written, or that the folder names a later write |
+| A change of owner or mode after a crash | A copy, since that looks the same as `cp -a` |
+| The whole disk was rolled back, as to a virtual machine's snapshot, or a copy has signed since | **Nothing wrong,** until a block shows a vote that it lacks (R9). R1 and R2 still apply |
+
+The folder names that write in an extended attribute. On a file system without those, one restore in place also goes unnoticed: a `cp` that keeps no times, after a kill, within 5 s of the backup's last vote.

@@ -97,3 +97,11 @@ I guessed that the log would always have those headers. The simulator, whose sig
 
 No timer and no peer message came. The two marker files went, as did the node's keys and its record of commits and skips. One threshold came, the [5 s](signer-knows-a-copy.md) within which a file is written again.
 The old signer and its pen were 530 lines without tests. The signer is about 1220, the node's side of it 490, and the keeping of voted blocks 420.
+
+## What a hostile node can do
+
+| A hostile node | |
+| --- | --- |
+| Cannot get two conflicting votes, or any signature for another ledger | Always, unless the record has been lost. Then the node applies R1 to R8, since peers' answers come unsigned over its links |
+| Cannot make the signer give up its lock, or push it past the ledger's position | While the validators that are faulty or have hostile nodes hold under a third of the power |
+| Can stay silent, and can vote for an invalid block | The signer does not run blocks. A program that a quorum runs decides what its own ledger's blocks say |

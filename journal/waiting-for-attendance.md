@@ -67,3 +67,35 @@ Where nobody asks, nothing waits. The default exam's calm and cut phases are the
 - A validator that lives on the waits misses seven blocks in eight, so the supervisor's warning of downtime stays on. That is meant: it is near the limit, and slows the ledger.
 - The first draft put the warning in the engine's `Problem`, which the simulator takes for a node that has stopped. It is a field of its own, and the node adds it to the problem.
 - The first tests gave the late validator an equal stake. Four of six cases then passed without the fix, because it recorded itself in the blocks that it led.
+
+## The rules in release 0.4.0
+
+A validator sends its commit to the next leader too. One that learns of a final block before it has committed still adds
+its commit. For a validator that has missed seven blocks in a row, some leaders wait until that commit comes:
+
+| Wait | At | For | At most |
+| --- | --- | --- | --- |
+| Short | Every fourth height | Any validator that is linked and alive | 200 ms from when the parent was final |
+| Long, from version 4 of the rules | Every eighth height | One that has sent `Late` within 32 blocks. It does so at those heights, if it may sign, its newest block is fresh, and it is in arrears | 1 s from when the block is due |
+
+A validator's **arrears** grow by one for each block that it misses, and fall by seven for each that it attends. It asks once they reach 256, or an eighth of a
+`downtime_window` if that is less, so a passing trouble delays no block.
+
+From then on a late validator attends one block in eight, or one in twelve if a minority leaves it out. It must attend one in twenty. That holds within these limits,
+past which `validator status` says `TOO LATE TO ATTEND`, or that the node is catching up:
+
+| Limit | With blocks of 1 s | Of 250 ms |
+| --- | --- | --- |
+| Two round trips to the leaders and two flushes take less than `block_interval` plus a second | A round trip of 1 s | 600 ms |
+| It saves a block, with its flush, in less than `block_interval` | A flush of 900 ms | 200 ms |
+| A round trip spans under 15 blocks, so that it can fetch faster than they come | | |
+
+A validator that is down, frozen or far behind sends no `Late`, and costs no long wait. A faulty one can force it, and so delay one block in eight by a second.
+That wins it no turn: whenever the state shows a validator that has missed seven blocks, every voter allows that height's leader the second, provided that it keeps sending parts.
+Such a block counts toward neither the patience nor a leader's record on the bench, unless it is late even so.
+
+A node holds messages for up to eight heights ahead. They take it from fetching blocks back to voting, where a round trip is longer than a block.
+
+A leader gives shards only to validators whose commit is in the newest attendance or has reached it directly, so the last
+leader cannot choose its helpers. It takes collectors from all who are not passed over as absent, since a distant region
+misses most short blocks. [Downtime](../docs/cross-chain.md) likewise needs the word of leaders with over a third of the power.

@@ -230,3 +230,24 @@ Below that limit the two designs tied, so the smaller stayed, and `673fd71` remo
 What the wait is on machines with real network cards, kept clocks and cores of their own. Why two ledgers stalled over
 20 s after the largest validator was killed, and why one consumer's p99 rose in the evidence flood; it had
 already reached 2.3 s once before the flood. [one-machine.md](one-machine.md) follows the processor time further.
+
+## Shards and votes in release 0.4.0
+
+**Forwards.** An entry node knows the leaders of the next heights, and its round trip to each. It sends a transaction to
+the first whose block it can still reach, and near the cutoff to the next one too. A busy node gathers transactions for half of the time
+that is left before the cutoff, so it sends few messages. When a round is about to be skipped, it sends what it holds to the next leader.
+When a prepared block is still not final as the next one's cutoff nears, it sends all that it holds to the next height's leader too, without waiting to learn what that block lacks.
+
+**Shards.** The leader cuts a part into Reed-Solomon shards, of which any three quarters rebuild it, and sends each to one
+**helper**, which passes it on to all. Shards have at most 12 KiB, which fits the first window of an idle connection under
+CUBIC or BBR, and about 2.7 KB in the last parts. On a slow link, parts and shards are smaller. Helpers are small validators near the leader, so a shard crosses the world once.
+A validator remembers which helpers have failed it, and as a leader avoids them. If many have, it doubles the spare shards. In a set
+of up to 24, a small part goes whole.
+
+If a region fails, a part may lose more helpers than it can spare. The leader sees that their [paths are broken](../docs/peer-protocol.md#a-way-round-a-cut), and gives their shards to other helpers.
+
+**Votes.** The leader names seven **collectors**, spread evenly from near it to far away. Prepares and commits go to them and to
+the leader. Each collector builds the certificates, and a validator asks its nearest two for them. So each of the two votes takes only one
+long-distance trip. After 250 to 375 ms without a certificate, or longer on a node that itself runs late, a validator asks the leader, and then one more collector at a time. For the next
+six blocks it then asks the leader from the start. Where all helpers are
+within 15 ms, the leader collects alone.
