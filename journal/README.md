@@ -60,6 +60,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [ask-one-peer](ask-one-peer.md) | A missing part is asked of one peer at a time, and on a thin link of nobody |
 | [bounded-recovery](bounded-recovery.md) | Dead leaders are skipped early and blocks are bounded, so a fault costs one short delay |
 | [a-regions-return](a-regions-return.md) | A backlog gets only a share of each block, behind fresh transactions |
+| [a-regions-failure](a-regions-failure.md) | A leader deals lost shards again, and a returning node prefers blocks to a snapshot |
 | [overfull-machine](overfull-machine.md) | Why 1,950 nodes on one machine collapsed: delay caused messages, which caused more delay |
 | [skip-storms](skip-storms.md) | A node whose own timers run late waits longer before it skips |
 | [bounded-control-traffic](bounded-control-traffic.md) | The coming leaders collect skips, and a validator that waits sends to only a few peers |
@@ -190,6 +191,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [half-the-cost](half-the-cost.md) | An attempt to halve a loaded node's cost, which fell short |
 | [full-size](full-size.md) | The pipelined engine on 150 machines |
 | [release-at-full-size](release-at-full-size.md) | Release 0.2.0 on 150 machines |
+| [three-failures-at-full-size](three-failures-at-full-size.md) | An update storm, a stalled consumer and a flood of evidence, at 1,950 nodes |
 | [timed-in-turn](timed-in-turn.md) | All that fits one machine, timed again with the builds in turn |
 | [timing-every-feature](timing-every-feature.md) | What timing each feature found to be slow |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of release 0.3.0 cost |
@@ -247,7 +249,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [interrupted-restore-spins](bug-interrupted-restore-spins.md), [overtaken-validator-not-told](bug-overtaken-validator-not-told.md), [standby-validators-lock-out-followers](bug-standby-validators-lock-out-followers.md),
   [strangers-starve-catch-up](bug-strangers-starve-catch-up.md), [thin-link-collapses](bug-thin-link-collapses.md), [thin-link-still-bans](bug-thin-link-still-bans.md)
 - **Overload:**
-  [known-01-full-machines-collapse](bug-known-01-full-machines-collapse.md), [known-02-skip-storms](bug-known-02-skip-storms.md), [known-04-sudden-load-waits](bug-known-04-sudden-load-waits.md),
+  [accepted-expires-after-cut](bug-accepted-expires-after-cut.md), [known-01-full-machines-collapse](bug-known-01-full-machines-collapse.md), [known-02-skip-storms](bug-known-02-skip-storms.md), [known-04-sudden-load-waits](bug-known-04-sudden-load-waits.md),
   [known-08-full-links-collapse](bug-known-08-full-links-collapse.md), [known-31-delayed-height-strands](bug-known-31-delayed-height-strands.md), [restarts-collapse-1950-nodes](bug-restarts-collapse-1950-nodes.md)
 - **Wrong clocks on a node:**
   [allowed-clock-halts-consumer](bug-allowed-clock-halts-consumer.md), [fast-clock-never-corrected](bug-fast-clock-never-corrected.md)
