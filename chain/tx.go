@@ -63,7 +63,7 @@ type Operation struct {
 
 // A TxBody is the signed part of a transaction. Its operations succeed or fail together.
 //
-// To store it in less room, package blockstore takes one of SchemeEd25519 apart by hand, and its tests fail if the two differ.
+// The packers of the block log and of the peer links find its fields with fields.Layout, which must change with it.
 type TxBody struct {
 	Version uint8    `json:"version"`
 	Ledger  LedgerID `json:"ledger_id"`

@@ -15,7 +15,7 @@ type Layout struct {
 	Guard chain.Guard
 	// Terms is the fee, the transaction that must come first, and the memo. After is the second's id, or empty.
 	Terms, After Span
-	// End is where the last operation ends. Any payer and proposal follow, and then the signatures.
+	// End is where the last operation ends. Any payer and proposal follow, and then the signatures: see Trailer.
 	End int
 
 	operations [chain.MaxOperations]Operation

@@ -31,6 +31,29 @@ func payment(from, to int) []byte {
 	})
 }
 
+// sealed is a payment of an account, whose keys are the given ones. An even one is a passkey.
+func sealed(t require.TestingT, from int, payer *chain.Address, proposal uint64, keys ...int) []byte {
+	plain, err := chain.ParseTx(chain.Hash{}, payment(from, from+1))
+	require.NoError(t, err)
+	plain.Payer, plain.Proposal = payer, proposal
+	tx, err := chain.NewTx(chain.Hash{}, chain.AccountSigner(keyOf(from).Address()), plain.TxBody)
+	require.NoError(t, err)
+	for i, number := range keys {
+		key, party := keyOf(number), chain.AsSender
+		seal := chain.Seal{Key: key[:], Signature: chain.Signature(bytes.Repeat([]byte{0x55}, signatureBytes))}
+		if number%2 == 0 {
+			client := fmt.Appendf(nil, `{"type":"webauthn.get","challenge":"%043d","origin":"https://game.example"}`, from)
+			seal.Key, seal.Assertion = slices.Concat([]byte{4}, key[:], key[:]), &chain.Assertion{Authenticator: make([]byte, 37), Client: client}
+		}
+		if payer != nil && i == 0 {
+			party = chain.AsPayer
+		}
+		tx, err = tx.WithSeal(party, seal)
+		require.NoError(t, err)
+	}
+	return tx.Raw
+}
+
 func bodyOf(txs ...[]byte) []byte { return (&chain.Body{Txs: txs}).Encode() }
 
 // anyTx draws from few accounts, so that they recur, and is now and then no transaction at all.
@@ -47,6 +70,10 @@ var anyTx = rapid.Custom(func(t *rapid.T) []byte {
 		After: rapid.Ptr(rapid.Just(chain.TxID{7}), true).Draw(t, "first"), Memo: rapid.StringN(0, 1, 4).Draw(t, "memo"),
 		Operations: rapid.SliceOfN(operation, 0, chain.MaxOperations).Draw(t, "operations"),
 	})
+	if rapid.Bool().Draw(t, "sealed") {
+		payer := rapid.Ptr(rapid.Just(keyOf(6).Address()), true).Draw(t, "payer")
+		tx = sealed(t, account.Draw(t, "account"), payer, rapid.Uint64Range(0, 2).Draw(t, "proposal"), rapid.SliceOfN(account, 0, 6).Draw(t, "keys")...)
+	}
 	switch at := rapid.IntRange(0, len(tx)-1).Draw(t, "at"); rapid.IntRange(0, 9).Draw(t, "damage") {
 	case 8:
 		tx[at] ^= 0x80
@@ -82,6 +109,30 @@ func TestTheBytesAreThoseOfTheManual(t *testing.T) {
 	require.Equal(t, "9a02"+"02"+"03010101"+
 		"8f01"+"80c0e285e368"+"aabbccdd"+"00"+"09010000010370617915"+"030001"+"9001"+"09"+signature+
 		"02"+"00"+"aabbccdd"+"01"+"03"+"09"+signature, hex.EncodeToString(list))
+}
+
+func TestASealedPaymentTakesLittleMoreThanItsSignatures(t *testing.T) {
+	payer := keyOf(9).Address()
+	for name, c := range map[string]struct {
+		tx   []byte
+		most int
+	}{
+		"a session": {sealed(t, 1, nil, 0, 3), 80},
+		"two keys":  {sealed(t, 1, nil, 0, 3, 5), 146},
+		"a payer":   {sealed(t, 1, &payer, 0, 3, 5), 148},
+		"a passkey": {sealed(t, 1, nil, 0, 4), 129},
+	} {
+		// Plain payments in the same list keep their size.
+		history, txs := HistoryAt(0).With(bodyOf(c.tx, payment(7, 8))), slices.Repeat([][]byte{c.tx, payment(7, 8)}, 200)
+		list := Encode(txs, new(Index).Of(history))
+		require.LessOrEqual(t, len(list), 200*(c.most+73), name)
+		requireSame(t, txs, list, history)
+	}
+}
+
+func TestAnEmptyTransactionIsNotTakenForASealedOne(t *testing.T) {
+	txs := [][]byte{{}, sealed(t, 1, nil, 0, 3), {}, payment(1, 2)}
+	requireSame(t, txs, Encode(txs, nil), nil)
 }
 
 func TestTransactionsThatShareNothingGrowByAByteAtMost(t *testing.T) {

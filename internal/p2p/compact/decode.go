@@ -109,32 +109,54 @@ const farthest = 1 << 30
 
 func (d *decoder) nextTx() {
 	in := &d.in
-	first := in.Below(farthest)
+	first, isSealed := in.Below(farthest), false
 	if first == verbatim {
-		d.put(in.Bytes())
-		return
+		if tx := in.Bytes(); len(tx) > 0 {
+			d.put(tx)
+			return
+		}
+		if first, isSealed = in.Below(farthest), true; first == verbatim {
+			d.put(in.Bytes())
+			return
+		}
 	}
-	if d.put(d.opening); first == newKey {
-		d.put(in.Take(keyBytes))
-	} else {
-		d.putReferred(first, keyBytes)
-	}
+	d.putSigner(first, isSealed)
 	var room [24]byte
 	guard := in.PackedGuard(d.expiry)
 	d.put(fields.AppendGuard(room[:0], guard))
 	d.expiry = guard.Expiry
-	for range mostStretches {
+	for range mostSealedStretches {
 		p := d.nextPattern()
 		d.put(p.text)
-		if d.put(in.Take(p.before)); p.address {
-			d.putReferred(in.Below(farthest), addressBytes)
+		if d.put(in.Take(p.before)); p.named > 0 {
+			d.putReferred(in.Below(farthest), p.named)
 		}
 		if d.put(in.Take(p.after)); p.last {
-			d.put(in.Take(signatureBytes))
+			if !isSealed {
+				d.put(in.Take(signatureBytes))
+			}
 			return
 		}
 	}
 	in.Require(false)
+}
+
+// putSigner writes all that comes before the replay guard.
+func (d *decoder) putSigner(first int, isSealed bool) {
+	size := keyBytes
+	if isSealed {
+		size = addressBytes
+		d.put(d.opening[:max(0, len(d.opening)-1)])
+		d.put([]byte{byte(chain.SchemeAccount)})
+	} else {
+		d.put(d.opening)
+	}
+	if first == newKey {
+		d.put(d.in.Take(size))
+	} else {
+		d.putReferred(first, size)
+	}
+	d.put(padding[:keyBytes-size])
 }
 
 func (d *decoder) nextPattern() pattern[[]byte] {

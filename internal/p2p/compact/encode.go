@@ -20,7 +20,8 @@ func Encode(txs [][]byte, finder Finder) []byte {
 		seen: make([]sighting, slotsPerTx<<bits.Len(uint(len(txs)))),
 	}
 	if e.layout.read(txs[0]) {
-		e.opening = txs[0][:e.layout.Key.Start]
+		e.opening = bytes.Clone(txs[0][:e.layout.Key.Start])
+		e.opening[len(e.opening)-1] = byte(chain.SchemeEd25519)
 	}
 	e.out = fields.AppendNumber(fields.AppendNumber(make([]byte, 0, len(e.plain)+32), len(e.plain)), len(txs))
 	e.out = fields.AppendBytes(e.out, e.opening)
@@ -65,18 +66,37 @@ type encoder struct {
 	patterns   map[pattern[string]]int
 }
 
-func (e *encoder) addVerbatim(tx []byte) { e.out = fields.AppendBytes(append(e.out, verbatim), tx) }
+func (e *encoder) announceSealed() { e.out = append(e.out, verbatim, 0) }
+
+func (e *encoder) addVerbatim(tx []byte) {
+	if len(tx) == 0 {
+		// It would pass for that announcement.
+		e.announceSealed()
+	}
+	e.out = fields.AppendBytes(append(e.out, verbatim), tx)
+}
+
+// opens reports whether the transaction at hand starts with the list's opening, in which a sealed one has its own scheme.
+func (e *encoder) opens(tx []byte) bool {
+	scheme := e.layout.Key.Start - 1
+	return scheme == len(e.opening)-1 && bytes.Equal(tx[:scheme], e.opening[:scheme]) && (e.layout.isSealed || tx[scheme] == e.opening[scheme])
+}
 
 func (e *encoder) add(tx []byte) {
 	l := &e.layout
-	if !l.read(tx) || !bytes.Equal(tx[:l.Key.Start], e.opening) {
+	if !l.read(tx) || !e.opens(tx) {
 		e.addVerbatim(tx)
 		return
 	}
-	if reference := e.refer(l.Key.Start, keyBytes); reference > 0 {
+	senderBytes := keyBytes
+	if l.isSealed {
+		senderBytes = addressBytes
+		e.announceSealed()
+	}
+	if reference := e.refer(l.Key.Start, senderBytes); reference > 0 {
 		e.out = fields.AppendNumber(e.out, reference)
 	} else {
-		e.out = append(append(e.out, newKey), tx[l.Key.Start:l.Key.Start+keyBytes]...)
+		e.out = append(append(e.out, newKey), tx[l.Key.Start:l.Key.Start+senderBytes]...)
 	}
 	e.out, e.expiry = fields.AppendPackedGuard(e.out, l.Guard, e.expiry), l.Guard.Expiry
 	from := l.Terms.Start
@@ -88,10 +108,10 @@ func (e *encoder) add(tx []byte) {
 }
 
 func (e *encoder) addStretch(tx []byte, from int, s stretch, last bool) {
-	for at := range s.addressPlaces {
-		if reference := e.refer(at, addressBytes); reference > 0 {
-			before, after := tx[s.start:at], tx[at+addressBytes:s.end]
-			e.addPattern(tx[from:s.start], shape{before: len(before), address: true, after: len(after), last: last})
+	for at := range s.places {
+		if reference := e.refer(at, s.named); reference > 0 {
+			before, after := tx[s.start:at], tx[at+s.named:s.end]
+			e.addPattern(tx[from:s.start], shape{before: len(before), named: s.named, after: len(after), last: last})
 			e.out = append(fields.AppendNumber(append(e.out, before...), reference), after...)
 			return
 		}

@@ -8,40 +8,48 @@
 package compact
 
 import (
+	"slices"
+
 	"harbor/chain"
 	"harbor/internal/fields"
 )
 
 const (
 	keyBytes       = len(chain.PublicKey{})
+	p256KeyBytes   = 65
 	addressBytes   = len(chain.Address{})
 	signatureBytes = len(chain.Signature{})
 )
+
+// padding follows the sender's address in a sealed transaction, where a plain one has the rest of its key.
+var padding [keyBytes - addressBytes]byte
 
 // mostExpansion bounds what a list stands for, in times its own size. No valid transaction packs as well.
 const mostExpansion = 16
 
 // A transaction starts with one of these numbers, and an address is always a reference.
 const (
-	// verbatim is followed by the whole transaction.
+	// verbatim is followed by the whole transaction. An empty one announces that a sealed transaction follows, which
+	// starts with one of these numbers again. So plain transactions keep the form that release 0.3.0 reads.
 	verbatim = iota
-	// newKey is followed by the sender's key.
+	// newKey is followed by the sender's key, or by its address if the transaction is sealed.
 	newKey
 	// From firstReference on come the references that the list has made so far, and then distances.
 	firstReference
 )
 
 // A pattern is one stretch of a transaction, after its replay guard: a text, so many bytes that are sent
-// as they are, perhaps an address, and so many more such bytes.
+// as they are, perhaps a reference, and so many more such bytes.
 type pattern[Text string | []byte] struct {
 	text Text
 	shape
 }
 
 type shape struct {
-	before, after int
-	// last means that the signature follows.
-	address, last bool
+	// named is the size of what the reference stands for, or 0 if there is none.
+	before, named, after int
+	// last means that the transaction ends, but for a plain one's signature.
+	last bool
 }
 
 const (
@@ -50,29 +58,24 @@ const (
 	mostPatterns = 1024
 	// A transaction has a stretch for each operation, and one for the transaction that must come first.
 	mostStretches = chain.MaxOperations + 1
+	// A sealed one also has one for its payer, up to three for each seal, and one for its end.
+	mostSealedStretches = mostStretches + 1 + 3*fields.MostSeals + 1
 )
 
-const (
-	flagAddress = 1 << iota
-	flagLast
-	flagsEnd
-)
+// forms numbers what a pattern may name, and whether it is the last.
+var forms = [...]shape{
+	{}, {named: addressBytes}, {last: true}, {named: addressBytes, last: true}, {named: keyBytes}, {named: p256KeyBytes},
+}
 
 func appendPattern(out, text []byte, s shape) []byte {
-	var flags byte
-	if s.address {
-		flags |= flagAddress
-	}
-	if s.last {
-		flags |= flagLast
-	}
-	return fields.AppendNumber(fields.AppendNumber(append(fields.AppendBytes(out, text), flags), s.before), s.after)
+	out = fields.AppendNumber(fields.AppendBytes(out, text), slices.Index(forms[:], shape{named: s.named, last: s.last}))
+	return fields.AppendNumber(fields.AppendNumber(out, s.before), s.after)
 }
 
 func readPattern(in *fields.Cursor) pattern[[]byte] {
-	text, flags := in.Take(in.Below(chain.MaxTxBytes)), in.Below(flagsEnd)
-	before, after := in.Below(chain.MaxTxBytes), in.Below(chain.MaxTxBytes)
-	return pattern[[]byte]{text, shape{before, after, flags&flagAddress != 0, flags&flagLast != 0}}
+	text, s := in.Take(in.Below(chain.MaxTxBytes)), forms[in.Below(len(forms))]
+	s.before, s.after = in.Below(chain.MaxTxBytes), in.Below(chain.MaxTxBytes)
+	return pattern[[]byte]{text, s}
 }
 
 // A Past is what the sender and the receiver of a list both hold.

@@ -67,7 +67,7 @@ func (x *Index) read(raw []byte) {
 		start := x.end + uint32(in.At-len(tx))
 		x.slots[slotOf(tx[l.Key.Start:], indexSlots)] = start + uint32(l.Key.Start)
 		for _, s := range l.stretches[:l.count] {
-			for at := range s.addressPlaces {
+			for at := range s.places {
 				x.slots[slotOf(tx[at:], indexSlots)] = start + uint32(at)
 			}
 		}
