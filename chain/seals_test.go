@@ -125,3 +125,12 @@ func TestASharedAddressShowsThatItIsOneAndNamesItsHome(t *testing.T) {
 	require.True(t, isShared && strings.HasPrefix(address.String(), "hb1shared"))
 	require.EqualValues(t, 70_000, home)
 }
+
+func BenchmarkPasskey(b *testing.B) {
+	seal := passkeySeal(b, "webauthn.get", 1, chain.Hash{1})
+	for b.Loop() {
+		if !seal.Verify(chain.Hash{1}) {
+			b.Fatal("the seal does not hold")
+		}
+	}
+}

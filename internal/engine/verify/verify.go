@@ -37,8 +37,20 @@ func (v *Verifier) count(txs int) {
 	v.Work.SignatureBatches.Add(1)
 }
 
-// smallestShare keeps each processor's batch large enough to be cheap.
-const smallestShare = 1024
+// smallestShare keeps each processor's batch large enough to be cheap. A signature of P-256 gains nothing from
+// a batch and takes ten times as long, so far fewer of those are worth a processor.
+const smallestShare, smallestDearShare = 1024, 32
+
+// sharesOf returns among how many processors it pays to divide some transactions.
+func sharesOf(txs []*chain.Tx) int {
+	dear := 0
+	for _, tx := range txs {
+		if tx.Seals != nil && tx.SealWork() >= chain.P256Work {
+			dear++
+		}
+	}
+	return max(1, len(txs)/smallestShare, dear/smallestDearShare)
+}
 
 // blame returns the indexes of the groups that hold a bad signature, and looks no further into a group
 // than that. It uses several processors if the transactions are many.
@@ -53,7 +65,7 @@ func (v *Verifier) blame(groups [][]*chain.Tx) (bad []int) {
 		return nil
 	}
 	v.count(len(txs))
-	blamed := make([][]int, max(1, min(runtime.GOMAXPROCS(0), len(txs)/smallestShare)))
+	blamed := make([][]int, min(runtime.GOMAXPROCS(0), sharesOf(txs)))
 	check := func(share int) {
 		start, end := share*len(txs)/len(blamed), (share+1)*len(txs)/len(blamed)
 		chain.VerifyTxsSkipping(txs[start:end], func(forgery int) int {

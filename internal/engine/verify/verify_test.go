@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,6 +37,14 @@ func TestAForgeryIsFoundAnywhereInABatchThatProcessorsShare(t *testing.T) {
 		require.False(t, v.allHold(txs), at)
 		restore()
 	}
+}
+
+func TestAFewSignaturesOfP256AreWorthSeveralProcessors(t *testing.T) {
+	withKeyOf := func(size int) []*chain.Tx {
+		return slices.Repeat([]*chain.Tx{{Seals: &chain.Seals{{List: []chain.Seal{{Key: make([]byte, size)}}}}}}, 3*smallestDearShare)
+	}
+	require.Equal(t, 3, sharesOf(withKeyOf(65)))
+	require.Equal(t, 1, sharesOf(withKeyOf(32)))
 }
 
 func TestExactlyTheForgersAreBlamedInOneSearch(t *testing.T) {
