@@ -59,16 +59,28 @@ func liveInvitation(bank *View, account chain.Address) invitation {
 	return invitation{}
 }
 
-// takeInvitation leaves an account that is open as it is, so that a fault of its home cannot reach what it holds here.
-func (c *Context) takeInvitation(t *chain.Transfer) (isTaken bool) {
-	if !isInvitation(t) || !IsUnopened(&c.View, t.To) {
-		return false
-	}
+// ErrInvitedByLaterID sends back an invitation that names a successor by its own id. The home hears from a ledger only under the first
+// id of its line, and cannot match the two.
+var ErrInvitedByLaterID = NewFailure("invitation_needs_first_id")
+
+// takeInvitation refuses each that its home would wait for in vain, since the home holds the keys until it is used or back.
+// An account that is open stays as it is, so that a fault of its home cannot reach what it holds here.
+func (c *Context) takeInvitation(t *chain.Transfer) error {
 	invited, isWhole := invitationIn(t)
-	if isTaken = isWhole && invited.Until >= c.Time; isTaken {
-		invitations.Set(c.bank(), t.To, invited)
+	switch {
+	case !IsUnopened(&c.View, t.To):
+		return errOpenAlready(t.To)
+	case t.Destination != c.Currency():
+		return ErrInvitedByLaterID.Because("an invitation must name this ledger as %d", c.Currency())
+	case !isWhole || invited.Until < c.Time:
+		return errNoKey(t.To)
 	}
-	return isTaken
+	invitations.Set(c.bank(), t.To, invited)
+	return nil
+}
+
+func errOpenAlready(account chain.Address) error {
+	return ErrAccountExists.Because("%v is open on this ledger already", account)
 }
 
 // IsUnopened is for programs that run applications. It reports whether an account is a shared one that has no keys on this ledger.
@@ -95,14 +107,14 @@ var OpenInvited = NewOperation("harbor-open", func(c *Context, o Opening) error 
 	invited := liveInvitation(c.View.bank(), o.Account)
 	switch {
 	case keychains.Has(c.bank(), o.Account):
-		return ErrAccountExists.Because("%v is open on this ledger already", o.Account)
+		return errOpenAlready(o.Account)
 	case invited.Fingerprint != o.Keychain.Fingerprint():
 		return ErrNotInvited.Because("this ledger has no invitation of %v with those keys, or it has lapsed", o.Account)
 	}
 	invitations.Delete(c.bank(), o.Account)
 	install(c, o.Account, o.Keychain)
 	home, _ := o.Account.Home()
-	// If the unit cannot leave, as in a freeze, the home waits for the deadline instead.
+	// If the unit cannot leave, as in a freeze, the home waits for the deadline or for a later transfer.
 	_, _ = c.run.Try(c.meter.left, func() error {
 		_, err := c.Send(o.Account, Remittance{Ledger: home, To: o.Account, Asset: invited.Asset, Amount: 1, Memo: "opened"})
 		return err

@@ -79,10 +79,10 @@ func (c *Context) settleInvitations(t *chain.Transfer) {
 	}
 }
 
-func (c *Context) checkNoInvitationOut(account chain.Address) error {
-	if out := liveInvitationsOut(c.View.bank(), account); len(out) > 0 {
+func checkNoInvitationOut(bank *View, account chain.Address) error {
+	if out := liveInvitationsOut(bank, account); len(out) > 0 {
 		last := out[len(out)-1]
-		return ErrInvitationOut.Because("its present keys may still open %v on ledger %d; it can change them once it is open there, or at %v", account, last.Ledger, last.Until)
+		return ErrInvitationOut.Because("this ledger has not heard that %v is open on ledger %d, and holds its keys until it does, or until %v", account, last.Ledger, last.Until)
 	}
 	return nil
 }

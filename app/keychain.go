@@ -115,7 +115,7 @@ var CreateAccount = NewOperation("harbor-create", func(c *Context, n NewAccount)
 
 // SetKeys replaces the sender's keychain on this ledger. A full state does not stop one key from replacing another.
 var SetKeys = NewOperation("harbor-keys", func(c *Context, keychain Keychain) error {
-	if err := c.checkNoInvitationOut(c.Sender); err != nil {
+	if err := checkNoInvitationOut(c.View.bank(), c.Sender); err != nil {
 		return err
 	}
 	if old, _ := keychains.Get(c.bank(), c.Sender); len(keychain.Keys) > len(old.Keys) {

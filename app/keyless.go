@@ -63,8 +63,10 @@ func errNoKey(account chain.Address) error {
 // arrive runs OnArrival. An account without a key may receive a transfer only if OnArrival passes it on.
 func (a *Application) arrive(c *Context, t chain.Transfer) error {
 	refusal, held := c.CheckPayee(t.To), uint64(0)
-	if c.takeInvitation(&t) {
-		refusal = nil
+	if c.Rules >= chain.ProvenRules && isInvitation(&t) {
+		if refusal = c.takeInvitation(&t); refusal != nil {
+			return refusal
+		}
 	}
 	if refusal != nil {
 		held = c.AssetBalance(t.To, t.Asset)

@@ -76,6 +76,9 @@ func approvalsOf(bank *View, tx *chain.Tx) ([]chain.Address, error) {
 		return nil, ProposalID{tx.Sender, tx.Proposal}.errClosed()
 	case p.Intent != Intent{tx.Operations, tx.Memo}.hash():
 		return nil, fmt.Errorf("its operations or its memo are not those of proposal %d", tx.Proposal)
+	case slices.ContainsFunc(tx.Operations, func(o chain.Operation) bool { return o.Kind == SetKeys.Kind() }):
+		// The change would fail and use the proposal up, although the keys are held only for minutes.
+		return p.Approvals, checkNoInvitationOut(bank, tx.Sender)
 	default:
 		return p.Approvals, nil
 	}

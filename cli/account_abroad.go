@@ -51,7 +51,13 @@ and its keys cannot be changed.`,
 		if err := s.address(ctx, &remittance, byID(keys.LedgerID), *destination, *asset); err != nil {
 			return err
 		}
-		there, err := p.keysOn(ctx, byID(remittance.Ledger), account)
+		line, err := p.lineOf(ctx, byID(remittance.Ledger))
+		if err != nil {
+			return err
+		}
+		// The home knows a successor only by the first id of its line.
+		remittance.Ledger = line.Currency
+		there, err := p.keysOn(ctx, byID(line.Heir), account)
 		if err == nil && there.Value.Threshold > 0 {
 			err = fmt.Errorf("%s is open on %s already, under %d of %s, and an invitation would not change that; use `harbor account change` there",
 				s.from, there.Ledger, there.Value.Threshold, joinNames(there.Value.Keys, p.addressBook().name))
@@ -92,8 +98,11 @@ invitation has fixed the keys. One unit of the invitation goes back to the accou
 			return err
 		}
 		summary := fmt.Sprintf("Opened %s on %s", args[0], *ledger)
-		if len(transfers.SentBy(receipt)) == 0 || p.awaitDelivery(command.Context(), receipt) != nil {
-			summary += fmt.Sprintf(". %s has not heard of it, so the keys there may not change until the invitation has lapsed", keys.Ledger)
+		if len(transfers.SentBy(receipt)) == 0 {
+			summary += fmt.Sprintf(". The invitation's unit cannot leave, as in a freeze or a pause, so %s will not hear of that. It holds the account's keys"+
+				" for 11 minutes from the invitation, or until the account sends itself a transfer from here to there", keys.Ledger)
+		} else if p.awaitDelivery(command.Context(), receipt) != nil {
+			summary += fmt.Sprintf(". %s may not have heard of that yet, and holds the account's keys until it has", keys.Ledger)
 		}
 		return p.printReceipt(receipt, summary)
 	}

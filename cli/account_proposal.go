@@ -63,8 +63,8 @@ func (p *program) accountApproveCommand() *cobra.Command {
 		Use:   "approve NUMBER",
 		Short: "Approve a proposal of the --from account, and carry it out if that makes enough",
 		Long: `Approve a proposal that another officer made with --propose. Read it first, with "harbor account show".
-If yours is the last approval that it needs, this sends the proposed transaction. Otherwise the ledger records
-your approval, and your key's own account pays that fee.`,
+If yours is the last approval that it needs, this sends the proposed transaction, unless a preview fails.
+Otherwise the ledger records your approval, and your key's own account pays that fee.`,
 		Example: "  harbor account approve 1 --ledger quill --from treasury --sign-with bob",
 		Args:    console.Arguments("NUMBER"),
 	}
@@ -110,6 +110,18 @@ func (s *sending) approve(ctx context.Context, ledger string, approval app.Appro
 	}
 	approval.Account, s.from = sender.account, officer.account.String()
 	return s.send(ctx, ledger, summary, app.Approve.With(approval))
+}
+
+// spareProposal holds back a last approval that would fail, since that would use up the other officers' approvals too.
+func spareProposal(ctx context.Context, ledger *client.Ledger, tx *chain.Tx) error {
+	preview, err := client.Simulate(ctx, ledger, tx)
+	if err == nil && preview.Status != client.WouldSucceed {
+		err = errors.New(console.Text(preview.Failure) + ": " + console.Text(preview.Message))
+	}
+	if err != nil {
+		return fmt.Errorf("a preview did not succeed (%w), so this approval was not sent, and has not used the proposal up; approve it again once that is mended", err)
+	}
+	return nil
 }
 
 // lacksBeside returns how many more approvals a proposal needs, once it has an officer's.

@@ -38,7 +38,7 @@ var failureAdvice = map[*app.Failure]string{
 	app.ErrTooManyProposals: "that key has as many open proposals as it may; end one with `harbor account approve --withdraw`",
 	app.ErrAccountExists:    "the account is open on this ledger already; see `harbor account show`",
 	app.ErrNotInvited:       "no invitation with the account's present keys has reached this ledger, or its ten minutes have passed; run `harbor account invite`",
-	app.ErrInvitationOut:    "the account has an invitation to another ledger that may still be used; run `harbor account open` there and try again in a few seconds, or wait 11 minutes for it to lapse",
+	app.ErrInvitationOut:    "the account was invited to another ledger, and this one has not heard that it is open there; if `harbor account show` says that it is, send a transfer from there to the account itself here, and otherwise run `harbor account open` there; the hold ends by itself 11 minutes after the invitation",
 
 	items.ErrTaken:        "an item with that id has been minted before; choose another id",
 	items.ErrNoItem:       "that item was never minted, or was burned; check the id",

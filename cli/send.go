@@ -108,6 +108,11 @@ func (s *sending) dispatch(ctx context.Context, ledger *client.Ledger, key clien
 	case s.printsSigned:
 		return nil, s.p.printSigned(ledger.Name(), tx, isChecked)
 	}
+	if tx.Proposal != 0 {
+		if err := spareProposal(ctx, ledger, tx); err != nil {
+			return nil, err
+		}
+	}
 	receipt, err := s.p.transact(ctx, ledger, tx)
 	if err == nil && s.proposes {
 		return nil, s.printProposal(receipt)

@@ -1,6 +1,7 @@
 package usertest
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -34,6 +35,11 @@ func TestATreasuryOfTwoOfThreeOnTwoLedgers(t *testing.T) {
 	first := erin.json("tx send", sh.file(erin.run("tx sign --sign-with erin", file)))
 	require.Equal(t, first["height"], sh.json("tx send", sh.file(sh.run("tx sign --sign-with bob", file)))["height"])
 
+	// A last approval that would fail leaves its proposal open.
+	sh.run("pay --to dave --amount 5000 --sign-with alice --propose" + treasury)
+	sh.refuse("has not used the proposal up", "account approve 2 --sign-with bob"+treasury)
+	sh.run("account approve 2 --withdraw --sign-with alice" + treasury)
+
 	sh.newAccount("phone")
 	sh.refuse("no operation", "account grant --key phone --allow nosuch"+treasury+quorum)
 	sh.run("account grant --key phone --allow pay --spend 10" + treasury + quorum)
@@ -58,4 +64,23 @@ func TestATreasuryOfTwoOfThreeOnTwoLedgers(t *testing.T) {
 	sh.run(vote + quorum)
 	require.Len(t, sh.json("account show treasury").list("ledgers"), 2)
 	require.Equal(t, 5, strings.Count(sh.run("--json events --ledger quill --account dave"), `"deposit"`))
+}
+
+func TestASharedAccountIsInvitedToASuccessor(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 1"+briefPeriods)
+	export := filepath.Join(t.TempDir(), "export")
+	sh.retire("quill")
+	sh.awaitEnd("quill")
+	sh.await("quill is closed", func() bool { return sh.json("consumer export quill --out", export)["final"] == true })
+	sh.run("consumer launch quill --app payments --from alice --wait 0 --state", export)
+	sh.vote("consumer approve quill --takes-over quill --state " + export)
+	sh.awaitRunning("quill")
+
+	const treasury = " --from treasury --sign-with alice"
+	sh.run("account create treasury --key alice,bob --threshold 1 --ledger provider --from alice")
+	sh.run("pay --ledger provider --from alice --to treasury --amount 100")
+	sh.run("account invite --to-ledger quill" + treasury)
+	sh.run("account open treasury --ledger quill --from alice")
+	sh.run("account change --remove bob --ledger provider" + treasury)
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -99,17 +100,23 @@ func (sh shell) nodeOf(validator, ledger string) supervisor.Node {
 }
 
 // isConfined goes by the limit on memory, which is the part of confinement that shows from outside.
-func isConfined[ID int | string](process ID) bool {
+func isConfined(process int) bool {
 	limits, _ := os.ReadFile(fmt.Sprintf("/proc/%v/limits", process))
 	return regexp.MustCompile(`Max data size +4294967296`).Match(limits)
 }
 
-func hasConfinedChild(parent int) bool {
+// confinedChild returns its process id, or 0.
+func confinedChild(parent int) int {
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parent))
-	return slices.ContainsFunc(threads, func(path string) bool {
+	for _, path := range threads {
 		children, _ := os.ReadFile(path)
-		return slices.ContainsFunc(strings.Fields(string(children)), isConfined)
-	})
+		for child := range strings.FieldsSeq(string(children)) {
+			if pid, _ := strconv.Atoi(child); isConfined(pid) {
+				return pid
+			}
+		}
+	}
+	return 0
 }
 
 func (sh shell) awaitConfined(validator, ledger string) {
@@ -125,10 +132,22 @@ func (sh shell) startFollower(ledger string) (url string, stop func()) {
 	started, err := bufio.NewReader(out).ReadString('\n')
 	require.NoError(sh, err)
 	return sh.parse(started)["api"].(string), func() {
-		require.True(sh, confine.Check() != nil || hasConfinedChild(follower.Process.Pid))
+		require.True(sh, confine.Check() != nil || confinedChild(follower.Process.Pid) != 0)
 		require.NoError(sh, follower.Process.Signal(os.Interrupt))
 		require.NoError(sh, follower.Wait())
 	}
+}
+
+// lastWordsOfAFollower kills the confined child of one, as a machine does that lacks memory.
+func (sh shell) lastWordsOfAFollower(ledger string) string {
+	follower, words := sh.command("node run --ledger "+ledger), new(strings.Builder)
+	follower.Stderr = words
+	require.NoError(sh, follower.Start())
+	var child int
+	sh.await("the follower is confined", func() bool { child = confinedChild(follower.Process.Pid); return child != 0 })
+	require.NoError(sh, syscall.Kill(child, syscall.SIGKILL))
+	require.Error(sh, follower.Wait())
+	return words.String()
 }
 
 func TestALedgerOfModulesLivesOnWithoutItsBuilder(t *testing.T) {
@@ -185,6 +204,9 @@ func TestALedgerOfModulesLivesOnWithoutItsBuilder(t *testing.T) {
 	url, stop := sh.plainHome().startFollower("game")
 	player.awaitTotal(url, "game", height, 1010)
 	stop()
+	if confine.Check() == nil {
+		require.Contains(t, sh.plainHome().lastWordsOfAFollower("game"), "the confined process that ran game has ended (signal: killed)")
+	}
 	sh.control(supervisor.Control.Hold)
 	wiped, rotten := devnet.ValidatorHome(sh.home, "v0"), devnet.ValidatorHome(sh.home, "v1")
 	for _, folder := range []string{supervisor.DefaultData, "modules"} {

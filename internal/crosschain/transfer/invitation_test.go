@@ -134,3 +134,61 @@ func TestASessionCannotHoldUpAChangeOfKeys(t *testing.T) {
 	require.Equal(t, "not_allowed", w.tryAs(w.quill, treasury, sendTo(w.tessel, treasury, 1, officers.Invitation()), "phone"))
 	require.Empty(t, w.tryAs(w.quill, treasury, app.SetKeys.With(thieves), "alice", "bob"))
 }
+
+func TestAnInvitationThatCouldNeverSettleComesBack(t *testing.T) {
+	w, treasury := newTreasury(t)
+	w.retire(w.tessel)
+	heir := w.LaunchAs(w.NewSuccessor("heir", w.tessel))
+	invite := func(l *ledgertest.Ledger) {
+		require.Empty(t, w.tryAs(w.quill, treasury, sendTo(l, treasury, 1, officers.Invitation()), "alice", "bob"))
+	}
+	requireKeysFree := func(why string) {
+		require.Empty(t, w.tryAs(w.quill, treasury, app.SetKeys.With(officers), "alice", "bob"), why)
+	}
+	opening := app.OpenInvited.With(app.Opening{Account: treasury, Keychain: officers})
+
+	invite(heir)
+	requireKeysFree("the home cannot know that the successor's transfers come from this id")
+	require.Equal(t, "account_not_invited", w.try(heir, "carol", opening))
+
+	invite(w.tessel)
+	w.must(heir, "carol", opening)
+	requireKeysFree("the first id of the line names the successor")
+
+	invite(w.tessel)
+	requireKeysFree("the account is open there already")
+}
+
+func TestAFrozenAccountTellsItsHomeLaterThatItIsOpen(t *testing.T) {
+	w, usd := newIssued(t, chain.NewestRules, 0)
+	created := app.NewAccount{Keychain: officers}
+	treasury := created.Address(usd.ID(), alice)
+	toItself := func(l *ledgertest.Ledger, memo string) chain.Operation {
+		return app.SendTransfer.With(app.Remittance{Ledger: l.ID(), To: treasury, Asset: usd.ID(), Amount: 1, Memo: memo})
+	}
+	w.must(usd, "alice", app.CreateAccount.With(created), mint(treasury, 5), allow(w.tessel.ID(), true))
+	require.Empty(t, w.tryAs(usd, treasury, toItself(w.tessel, officers.Invitation()), "alice", "bob"))
+	w.must(usd, "alice", freeze(treasury, true))
+	w.must(w.tessel, "carol", app.OpenInvited.With(app.Opening{Account: treasury, Keychain: officers}))
+	require.Equal(t, "invitation_not_used_yet", w.tryAs(usd, treasury, app.SetKeys.With(thieves), "alice", "bob"))
+
+	w.must(usd, "alice", freeze(treasury, false))
+	require.Empty(t, w.tryAs(w.tessel, treasury, toItself(usd, ""), "alice", "bob"))
+	require.Empty(t, w.tryAs(usd, treasury, app.SetKeys.With(thieves), "alice", "bob"))
+}
+
+func TestAProposedChangeOfKeysOutlastsAnInvitation(t *testing.T) {
+	w, treasury := newTreasury(t)
+	change := app.SetKeys.With(thieves)
+	w.must(w.quill, "alice", app.Propose.With(app.Proposing{Account: treasury, Intent: app.Intent{Operations: []chain.Operation{change}}, Until: w.Now.Add(60 * chain.Minute)}))
+	carryOut := func() *ledgertest.Sent {
+		sent := w.quill.Pool(ledgertest.Seal(w.quill.Draft(treasury, chain.TxBody{Operations: []chain.Operation{change}, Proposal: 1}), chain.AsSender, "bob"))
+		w.Run(10 * chain.Second)
+		return sent
+	}
+	require.Empty(t, w.tryAs(w.quill, treasury, sendTo(w.tessel, treasury, 1, officers.Invitation()), "alice", "bob"))
+	require.Zero(t, carryOut().Height)
+	w.must(w.tessel, "carol", app.OpenInvited.With(app.Opening{Account: treasury, Keychain: officers}))
+	require.Empty(t, carryOut().Failure)
+	require.Equal(t, thieves, ledgertest.Ask(w.quill, app.AccountKeys, app.BalanceRequest{Account: treasury}).Keychain)
+}

@@ -62,13 +62,22 @@ func (s Site) FollowConfined(ctx context.Context, config node.Config, started fu
 			process.Stop(followerGrace)
 			return failure
 		case <-process.Done():
-			return cmp.Or(failure, process.Err())
+			return cmp.Or(failure, explainEnd(config.Genesis.Name, process.Err()))
 		case <-time.After(network.RenewEvery(config.TrustFor) / 2):
 			if err := refreshPublicHome(s.Home); err != nil {
 				s.Log.Warn("the confined node's profile could not be renewed", "cause", err)
 			}
 		}
 	}
+}
+
+// explainEnd is for a child that failed without a word.
+func explainEnd(ledger string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("the confined process that ran %s has ended (%w); unless somebody killed it, it may have lacked memory, of which it gets %d MiB at most; "+
+		"its data is kept, so run this command again", ledger, err, defaultConfinedMiB)
 }
 
 func (s Site) followerCommand(config node.Config) (command child.Command, _ error) {
