@@ -10,14 +10,15 @@
 set -uo pipefail
 [ $# -ge 6 ] || { sed -n '2,9s/^# \?//p' "$0" >&2 && exit 2; }
 PATH=$(cd "$1" && pwd):$PATH hosts=$2 start=$3 out=$4 part=$5 number=$6
-: "${HARBOR_HOME:?name a new folder for the network}" "${CONSUMERS:=12}" "${ACCOUNTS:=1000000}" "${WITHDRAWALS:=100000}" "${RATE:=2000}" "${BASE_PORT:=26000}"
+: "${HARBOR_HOME:?name a new folder for the network}" "${CONSUMERS:=12}" "${ACCOUNTS:=900000}" "${WITHDRAWALS:=100000}" "${RATE:=2000}" "${BASE_PORT:=26000}"
 mkdir "$out" && cd "$out" || exit
 
 # The seconds after START at which things happen.
 relays_stop=20 storm=30 relays_return=140
 stall=175
 relays_stop_again=235 offence=240 flood=260
-end=410
+# The stalled consumer is retired 270 s after it stalls, and paying its withdrawals takes 50 blocks.
+end=510
 
 offender=3 slow=tessel failed=0
 await() { while [ "$(date +%s)" -lt $((start + $1)) ]; do sleep 0.1; done; }
@@ -31,7 +32,7 @@ step() {
 lay_out() {
   harbor-lab layout --hosts "$hosts" --seed 7 --genesis $((start - 600)) --stake uneven --base-port "$BASE_PORT" \
     --consumers "$CONSUMERS" --accounts "$ACCOUNTS" --delegations $((ACCOUNTS + WITHDRAWALS)) \
-    --set trust_period=110s --set maturity_period=10s --set unbonding_period=120s --set retire_after=40s --set launch_grace=1h "$@"
+    --set trust_period=110s --set maturity_period=10s --set unbonding_period=120s --set retire_after=150s --set launch_grace=1h "$@"
 }
 
 consumers() { harbor consumer list | awk -v slow="$slow" 'NR > 1 && $1 != slow { print $1 }'; }
