@@ -132,7 +132,7 @@ The sum now leaves out rows of a transfer's arrival, and still takes every other
 
 ## Tests that ran into injected delays
 
-[Delays](tests-under-delay.md#what-delays-found) changed these three, and a reader who had not written the changes (a model) compared them with the old tests.
+[Delays](tests-under-delay.md#what-delays-found) changed these three, and a reader who had not written the changes (a model) compared them with the old tests. A second one read the final versions, and did not run them.
 
 | Test | Change | Why nothing was lost |
 | --- | --- | --- |
