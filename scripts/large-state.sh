@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # Measures four validators of one large ledger: their waits, cost and memory under load, and how soon one
-# signs again after a kill, a damaged page or a wipe. It needs Linux, root, iproute2, curl and jq.
+# signs again after a kill, a damaged page or a wipe. It needs Linux, root, iproute2, curl, jq and GNU time.
 #
-#   scripts/large-state.sh bin 100000000 load:10000:300 load:2000:900 uniform:2000:120 export kill damage wipe:1gbit
+#   scripts/large-state.sh bin 100000000 load:10000:300 load:2000:900 uniform:2000:120 export kill damage wipe:1gbit audit launch takeover
 #
-# Each step prints one line. Loads are load:RATE:SECONDS, and uniform draws all accounts equally often. The faults
+# Each step prints its figures. Loads are load:RATE:SECONDS, and uniform draws all accounts equally often. The faults
 # strike v3 under 2,000 tx/s, and a wipe first slows its link to the given rate. A tenth of all payments open an account.
+# A launch copies the ledger, and a takeover retires it, so that comes last. profile:RATE:SECONDS is a load that saves v0's profile here.
 # The nodes' pages are dropped from the system's cache every second, unless CACHED is set.
 set -euo pipefail
 PATH=$(cd "$1" && pwd):$PATH accounts=$2
@@ -77,12 +78,41 @@ strike() {
   wait "$loading" || true
 }
 
+# timed runs a command, and prints its time and peak memory.
+timed() {
+  ip netns exec $near time -f '%e %M' -o "$work/time$BASHPID" "$@" >"$work/out$BASHPID" 2>&1 || { tail "$work/out$BASHPID" && false; }
+  awk -v name="${*:1:3}" '{ printf "  %s: %.0f s, %d MiB\n", name, $1, $2 / 1024 }' "$work/time$BASHPID"
+}
+
 export_under_load() {
-  local began=$EPOCHREALTIME
   measure 2000 90 &
-  ip netns exec $near harbor consumer export quill --out "$work/export" >/dev/null
-  echo "  exported $(du -m "$work/export" | cut -f 1) MiB in $(since "$began") s"
-  wait $! && rm "$work/export"
+  timed harbor consumer export quill --out "$work/export"
+  wait $!
+}
+
+# found launches a ledger from the export, has three validators approve it side by side, and pays on it.
+found() {
+  local began=$EPOCHREALTIME name=$1 approvers=()
+  timed harbor consumer launch "$name" --app payments --from alice --wait 0 --state "$work/export" $2
+  for i in 0 1 2; do
+    timed harbor consumer approve "$name" --from v$i "${@:3}" &
+    approvers+=($!)
+  done
+  for pid in "${approvers[@]}"; do wait "$pid"; done
+  until ip netns exec $near harbor pay --ledger "$name" --from alice --to bob --amount 1 >/dev/null 2>&1; do sleep 1; done
+  echo "  $name saves a payment $(since "$began") s after the launch began"
+}
+
+launch() {
+  echo && timed harbor consumer export quill --out "$work/export"
+  found copy --copy --state "$HARBOR_HOME/launches/copy.state"
+}
+
+takeover() {
+  for i in 0 1 2; do ip netns exec $near harbor consumer retire quill --from v$i >/dev/null; done
+  until ip netns exec $near harbor consumer show quill --json | jq -e '.state == "retired"' >/dev/null; do sleep 1; done
+  echo && timed harbor consumer export quill --out "$work/export"
+  found heir "" --takes-over quill
 }
 
 # The mark is what a node leaves once it has met the damage.
@@ -103,7 +133,13 @@ for step in "$@"; do
   case $kind in
   load) measure "$rate" "$seconds" ;;
   uniform) measure "$rate" "$seconds" --uniform ;;
+  profile)
+    ip netns exec $near harbor-lab profile cpu --validator v0 --ledger quill --duration "${seconds}s" --out . >/dev/null &
+    measure "$rate" "$seconds" && wait $!
+    ;;
   export) export_under_load ;;
+  audit) echo && timed harbor-lab audit ;;
+  launch | takeover) $kind ;;
   kill) strike true ;;
   damage) strike damage ;;
   wipe) tc -n $near qdisc replace dev wire root tbf rate "$rate" burst 512k latency 20ms && strike fault wipe ;;

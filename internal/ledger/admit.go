@@ -40,6 +40,7 @@ type Gate struct {
 // OpenGate takes the newest state, for a next block at about the time of clock. The caller closes it.
 func (m *Machine) OpenGate(clock chain.Time) *Gate {
 	head, version := m.PinHead()
+	version.TrustChecksums()
 	view := app.NewUnmeteredView(version, app.Namespace, head.Moment())
 	return &Gate{
 		Head: head, machine: m, version: version, view: view, hasCredits: view.HasFeeCredits(),

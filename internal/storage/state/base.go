@@ -139,11 +139,8 @@ func (b *base) order(r run, leastBytes int) {
 	order.Send()
 }
 
-// pagesPerThread is enough hashing to be worth waking a thread for.
-const pagesPerThread = 64
-
 // sideBySide does a job for each of some pages, and returns the error of the first that failed.
-func sideBySide(jobs int, do func(job int) error) error {
+func sideBySide(jobs, pagesPerThread int, do func(job int) error) error {
 	var taken atomic.Int64
 	errs := make([]error, jobs)
 	work := func() {

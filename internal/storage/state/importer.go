@@ -40,10 +40,7 @@ func (i *Importer) Err() error { return i.packer.writer.Err() }
 func (i *Importer) AddSpan(span Span, proof []byte) error { return span.entries(proof, i.Add) }
 
 // Root ends the entries, and returns the hash of the state that holds them.
-func (i *Importer) Root() chain.Hash {
-	i.packer.join(0)
-	return i.packer.scratch.hold(i.packer.loose)
-}
+func (i *Importer) Root() chain.Hash { return i.packer.scratch.hold(i.packer.close()) }
 
 // Commit ends the importer. If the entries have the given root, they become the folder's checkpoint.
 func (i *Importer) Commit(root chain.Hash, note []byte) error {

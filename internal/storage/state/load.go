@@ -56,7 +56,9 @@ func (d *Draft) load(loads ...load) {
 		}
 		order.Send()
 	}
-	d.must(sideBySide(len(loads), func(i int) (err error) {
+	// A block wakes a thread only for much hashing, since that costs processor time.
+	const pagesPerThread = 64
+	d.must(sideBySide(len(loads), pagesPerThread, func(i int) (err error) {
 		const usualBytes = 512
 		loads[i].found, err = base.appendOpened(make(run, 0, usualBytes), d.view.leaf(loads[i].stub), loads[i].keys)
 		return err

@@ -34,6 +34,14 @@ type packer struct {
 	edge    []heap
 	lastKey []byte
 	stub    []byte
+	// unhashed lists the pages whose stubs in loose still have a ticket for a hash, and copies holds those pages.
+	unhashed []unhashedPage
+	copies   run
+}
+
+type unhashedPage struct {
+	start, end int
+	hash       chain.Hash
 }
 
 // A heap is a subtree in a packer's loose leaves.
@@ -74,30 +82,67 @@ func (p *packer) join(from position) {
 // cut makes a page of the heap that ends at some place, unless it is too small.
 func (p *packer) cut(h *heap, end int) {
 	if page := p.loose[end-h.size : end]; h.size >= p.pageBytes/4 && !page.isSingle() {
-		p.stub = p.appendPage(p.stub[:0], page)
+		if h.height > 0 || len(p.unhashed) == mostUnhashed {
+			p.hashPages()
+		}
+		p.stub = p.appendPage(p.stub[:0], page, ticket(byte(len(p.unhashed))))
+		p.unhashed = append(p.unhashed, unhashedPage{start: len(p.copies), end: len(p.copies) + len(page)})
+		p.copies = append(p.copies, page...)
 		p.loose = slices.Replace(p.loose, end-h.size, end, p.stub...)
 		h.size, h.height = len(p.stub), h.height+1
 	}
 }
 
+// A ticket gives a place in unhashed. No real hash has so many zeros.
+func ticket(place byte) *chain.Hash { return &chain.Hash{place} }
+
+// mostUnhashed is as many as there are tickets. Two pages of stubs name fewer.
+const mostUnhashed = 256
+
+// hashPages completes the stubs in loose. Hashing is two thirds of an import, so it waits until several threads can share it.
+func (p *packer) hashPages() {
+	if len(p.unhashed) == 0 {
+		return
+	}
+	const pagesPerThread = 16
+	_ = sideBySide(len(p.unhashed), pagesPerThread, func(i int) error { // No job fails.
+		page, s := &p.unhashed[i], newScratch()
+		defer s.release()
+		page.hash = s.hold(p.copies[page.start:page.end])
+		return nil
+	})
+	for l := range p.loose.leaves {
+		if l.isSubtree() && *l.digest() == *ticket(l.digest()[0]) {
+			*l.digest() = p.unhashed[l.digest()[0]].hash
+		}
+	}
+	p.unhashed, p.copies = p.unhashed[:0], p.copies[:0]
+}
+
 func (r run) isSingle() bool { return len(r) == 0 || len(r.first()) == len(r) }
 
-// finish returns the leaves that are in no page. They are valid until the next add.
-func (p *packer) finish() run {
+// close completes every branch and stub, and returns the leaves that are in no page.
+func (p *packer) close() run {
 	p.join(0)
-	rest := p.loose
+	p.hashPages()
+	return p.loose
+}
+
+// finish is close, and starts afresh. The leaves are valid until the next add.
+func (p *packer) finish() run {
+	rest := p.close()
 	p.loose, p.edge = p.loose[:0], p.edge[:0]
 	return rest
 }
 
 // appendPage stores a run of several leaves as a new page, and appends its stub.
-func (p *packer) appendPage(out []byte, page run) []byte {
+func (p *packer) appendPage(out []byte, page run, hash *chain.Hash) []byte {
 	class := classEntries
 	if page.first().isSubtree() {
 		class = classStubs
 	}
 	top, _ := page.top()
-	return withProofBytes(appendStub(out, leaf(page).key(), top, p.writer.Add(class, page), new(p.scratch.hold(page))), page)
+	return withProofBytes(appendStub(out, leaf(page).key(), top, p.writer.Add(class, page), hash), page)
 }
 
 // appendEntry appends an entry's leaf. A large value gets a page of its own, so that its neighbours are
@@ -114,7 +159,7 @@ func (p *packer) appendEntry(out, key, value []byte) []byte {
 func (p *packer) commit(rest run, want chain.Hash, note []byte, deltaBytes int) (*base, error) {
 	root := slices.Clone(rest)
 	if !rest.isSingle() {
-		root = p.appendPage(nil, rest)
+		root = p.appendPage(nil, rest, new(p.scratch.hold(rest)))
 	}
 	if got := p.scratch.hold(root); got != want {
 		return nil, fmt.Errorf("%w: its entries have the root %v, not %v", pagestore.ErrDamaged, got, want)

@@ -132,9 +132,10 @@ func TestATreeOnDiskGivesTheAnswersProofsAndChunksOfOneInMemory(t *testing.T) {
 			"": func(t *rapid.T) {
 				paged, whole := tree.Pin(), want.tree().Pin()
 				require.Equal(t, want.root(), paged.Root())
-				got, reference := paged.Record(), whole.Record()
+				got, reference, hasty := paged.Record(), whole.Record(), tree.Pin()
+				hasty.TrustChecksums()
 				for _, q := range rapid.SliceOfN(anyQueries, 1, 4).Draw(t, "queries") {
-					require.Equal(t, slices.Repeat([]answer{want.answer(q)}, 3), []answer{q.ask(paged), q.ask(got), q.ask(reference)})
+					require.Equal(t, slices.Repeat([]answer{want.answer(q)}, 4), []answer{q.ask(paged), q.ask(hasty), q.ask(got), q.ask(reference)})
 					require.Equal(t, reference.Proof(), got.Proof())
 				}
 				size := rapid.IntRange(1, 3000).Draw(t, "chunk")
@@ -144,6 +145,7 @@ func TestATreeOnDiskGivesTheAnswersProofsAndChunksOfOneInMemory(t *testing.T) {
 					require.Equal(t, string(proof), string(paged.ProofFrom(span.First, size)))
 				}
 				paged.Release()
+				hasty.Release()
 				draft := tree.Draft()
 				require.Equal(t, want, modelOf(draft.Skim))
 				draft.Discard()

@@ -9,13 +9,19 @@ type reader struct {
 	fuse *fuse
 	// reached is nil unless a proof is wanted.
 	reached reach
+	// trustsChecksums spares below the hashing of its page.
+	trustsChecksums bool
 }
 
 // below shows visit the trie that a stub stands for.
 func (r reader) below(stub leaf, visit func(*view)) {
 	s := newScratch()
 	defer s.release()
-	r.fuse.must(s.open(r.base, stub))
+	open := s.open
+	if r.trustsChecksums {
+		open = s.openUnhashed
+	}
+	r.fuse.must(open(r.base, stub))
 	visit(&s.view)
 }
 

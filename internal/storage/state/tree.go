@@ -165,7 +165,13 @@ type Version struct {
 	fuse
 	generation *generation
 	released   atomic.Bool
+
+	trustsChecksums bool
 }
+
+// TrustChecksums has Get and Seek check a page only by its checksum, which takes a third of the time. It is for
+// a reader whose findings a block checks again, and comes before any read.
+func (v *Version) TrustChecksums() { v.trustsChecksums = true }
 
 func (v *Version) held() *generation {
 	if v.released.Load() {
@@ -175,7 +181,9 @@ func (v *Version) held() *generation {
 	return v.generation
 }
 
-func (v *Version) reader(reached reach) reader { return reader{v.generation.base, &v.fuse, reached} }
+func (v *Version) reader(reached reach) reader {
+	return reader{v.generation.base, &v.fuse, reached, v.trustsChecksums && reached == nil}
+}
 
 // Get returns the value at key.
 func (v *Version) Get(key []byte) (value []byte, found bool) {
