@@ -12,7 +12,7 @@ import (
 const longestPause = time.Hour
 
 // stateBytesPerTurn is how much of a state, as a Room counts it, a node can take in while it could run one busy turn's blocks.
-const stateBytesPerTurn = 8 << 20
+const stateBytesPerTurn = 16 << 20
 
 // blocksWorth returns how many blocks take as long to run as a state of the head's size takes to fetch.
 func blocksWorth(head *ledger.Head) uint64 {

@@ -46,10 +46,14 @@ const (
 	// giveUpEvery spaces the restores that end because their snapshot was dropped, since a peer can
 	// withdraw and renew an offer at will.
 	giveUpEvery = pace.AnswerWait
-	// blocksWait is how long chunks have the links to themselves. It runs once until a snapshot is
-	// whole, so a peer that offers snapshots and never delivers cannot keep blocks from coming.
-	blocksWait = pace.GiveUpAfter
 )
+
+// blocksWait is how long chunks have the links to themselves, which is enough at 200 Mbit/s. It runs once until a snapshot
+// is whole, so a peer that offers snapshots and never delivers cannot keep blocks from coming.
+func blocksWait(head *ledger.Head) time.Duration {
+	const stateBytesPerSecond = 64 << 20
+	return pace.GiveUpAfter + time.Duration(head.Room.Size/stateBytesPerSecond)*time.Second
+}
 
 func (r *restore) weightOf(from *source) uint64 {
 	if from == r.sponsor {
@@ -125,7 +129,7 @@ func (s *Sync) advanceRestore(head *ledger.Head, now time.Duration) (found Found
 		s.trustBlock(head)
 	}
 	if r.record != nil && !r.gathering {
-		s.chooseManifest()
+		s.chooseManifest(head)
 	}
 	if r.gathering {
 		if found, err = s.gather(); err != nil {
@@ -178,7 +182,7 @@ func (s *Sync) trustBlock(head *ledger.Head) {
 
 // chooseManifest asks several sources, and takes the manifest with most weight behind it. A manifest
 // proves nothing by itself, and a false one would leave only its author to fetch from.
-func (s *Sync) chooseManifest() {
+func (s *Sync) chooseManifest(head *ledger.Head) {
 	r := s.restore
 	weightiestFirst := func(a, b *source) int { return cmp.Compare(r.weightOf(b), r.weightOf(a)) }
 	for _, from := range slices.SortedStableFunc(slices.Values(s.asker.sources), weightiestFirst) {
@@ -221,7 +225,7 @@ func (s *Sync) chooseManifest() {
 	}
 	r.gathering, r.helpers, r.progressAt = true, agreeing, s.asker.now
 	if s.blocksResumeAt == 0 && r.stuckAfter == nil {
-		s.blocksResumeAt = s.asker.now + blocksWait
+		s.blocksResumeAt = s.asker.now + blocksWait(head)
 	}
 }
 

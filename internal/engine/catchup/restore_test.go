@@ -73,3 +73,18 @@ func TestANodeThatWasNotHeardClosesAShortGapByBlocks(t *testing.T) {
 	require.Zero(t, l.jumps)
 	require.Zero(t, chunks)
 }
+
+func TestALargerStateHasTheLinkToItselfForLongerButNotForEver(t *testing.T) {
+	h := steadyHistory(t, 50).withChunks(t, 60)
+	for stateBytes, wait := range map[uint64]time.Duration{0: 10 * time.Second, 640 << 20: 20 * time.Second} {
+		link := &downlink{bytesPerSecond: 2 * chunkBytes}
+		l := behindDownlink(t, h, 4, 1, link)
+		l.head = new(*l.head)
+		l.head.Room.Size = stateBytes
+		l.OnStatus(peer.ID{}, &wire.Status{Snapshots: []uint64{h.top()}}, 1000)
+		require.True(t, l.runUntil(time.Second, link.carry, func() bool { return l.restore != nil && l.restore.gathering }))
+		l.Holds(peer.ID{}, h.top())
+		require.True(t, l.runUntil(time.Minute, link.carry, func() bool { return l.asker.hasAsked(bodyAt(1)) }))
+		require.InDelta(t, wait, l.now, float64(time.Second))
+	}
+}

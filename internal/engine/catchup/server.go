@@ -83,14 +83,20 @@ func (s *Server) Advance(alarm *pace.Alarm) {
 		if m := answer(); m != nil {
 			s.Out.Send(outbox.Repair, peerset.Audience{next.from}, m)
 		}
-		took = min(s.Uptime()-began, longestAnswer)
+		took = min(s.Uptime()-began, longestWork(next.request))
 	}, func() {
 		s.busy, s.restUntil = false, max(s.restUntil, started)+time.Duration(float64(took)/s.Share())
 	})
 }
 
-// longestAnswer keeps a stall of the machine from stopping the server for long afterwards.
-const longestAnswer = 20 * time.Millisecond
+// longestWork keeps a stall of the machine from stopping the server for long afterwards. Whatever a chunk takes beyond
+// its time is a wait for the disk, which costs consensus no core.
+func longestWork(request *wire.Message) time.Duration {
+	if request.WantChunk != nil && request.WantChunk.Piece > 0 {
+		return 2 * time.Millisecond
+	}
+	return 20 * time.Millisecond
+}
 
 func (s *Server) answerer(request *wire.Message) func() *wire.Message {
 	switch {
