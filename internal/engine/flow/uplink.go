@@ -23,6 +23,8 @@ type uplink struct {
 
 	// limit is in bytes a second, and is mostOffer until a burst has queued. The node has been seen to reach proven.
 	limit, proven float64
+	// rates are those of the last trials that queued, the newest first.
+	rates [6]float64
 	// isInDoubt means that the last trial fell far short of the one before, and isRising that it went well beyond.
 	isInDoubt, isRising bool
 	// queued is the bytes that should still have waited at queuedAt, had they left at the limit.
@@ -45,6 +47,7 @@ type probe struct {
 	trip     time.Duration
 	delay    time.Duration
 	answered bool
+	padding  int
 }
 
 const (
@@ -73,12 +76,12 @@ func (u *uplink) send(burst []outbox.Letter, tries bool, now time.Duration) []ou
 	for i := range burst {
 		burst[i].To = slices.SortedStableFunc(slices.Values(burst[i].To), func(a, b peer.ID) int { return u.placeOf(a) - u.placeOf(b) })
 	}
-	for _, drawn := range u.probes {
+	for i, drawn := range u.probes {
 		m := &wire.Probe{Number: u.number}
 		// A link that shares its rate fairly would let a lone probe pass the burst.
 		if !slices.ContainsFunc(burst, func(l outbox.Letter) bool { return slices.Contains(l.To, drawn.peer.ID) }) {
 			m.Padding = make([]byte, min(each, wire.MaxPadding))
-			u.behind += float64(len(m.Padding))
+			u.probes[i].padding = len(m.Padding)
 		}
 		letter := outbox.Block.Letter(peerset.To(drawn.peer), &wire.Message{Probe: m}).Beside()
 		letter.Sent = func() { u.handing = u.uptime() - now }
@@ -127,13 +130,15 @@ func (u *uplink) conclude(now time.Duration) bool {
 		}
 	}
 	slices.SortStableFunc(u.probes, func(a, b probe) int { return cmp.Compare(a.delay, b.delay) })
-	count := 0.0
+	count, passed := 0.0, u.behind
 	for _, each := range u.probes {
 		if !each.answered {
 			break
 		}
+		// The padding of the other probes may still be in the queue.
+		passed += float64(each.padding)
 		if count += each.weight; count >= quickest {
-			u.take(u.behind/max(each.delay, shortestBusy).Seconds(), each.delay > jitter+2*u.handing)
+			u.take(passed/max(each.delay, shortestBusy).Seconds(), each.delay > jitter+2*u.handing)
 			u.probes = nil
 			return true
 		}
@@ -141,13 +146,21 @@ func (u *uplink) conclude(now time.Duration) bool {
 	return false
 }
 
-// take lowers a proven rate only at the second trial in a row that says so, since one may have met a pause. A
-// burst that has not queued loosens the limit.
+// take goes by the second best of the last trials, since a lost packet or a queue at the other end only ever makes one slower.
+// Two in a row that fall far short mean that the link has changed. A burst that has not queued loosens the limit.
 func (u *uplink) take(rate float64, hasQueued bool) {
 	u.isInDoubt, u.isRising = hasQueued && rate < u.proven/2, rate > u.proven*5/4
-	if hasQueued {
-		u.limit, u.proven = max(rate, u.proven), rate
-	} else {
+	if !hasQueued {
 		u.limit, u.proven = min(max(rate, u.limit)*5/4, mostOffer), max(rate, u.proven)
+		return
 	}
+	lately := max(rate, u.proven)
+	if lately < u.limit/3 {
+		clear(u.rates[:])
+	}
+	copy(u.rates[1:], u.rates[:])
+	u.rates[0] = rate
+	sorted := u.rates
+	slices.Sort(sorted[:])
+	u.limit, u.proven = max(lately, sorted[len(sorted)-2]), rate
 }
