@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"harbor/chain"
@@ -16,7 +17,9 @@ import (
 func (e *Engine) Admit(b *Batch) {
 	e.intake.Admit(b.candidates, b.Settle)
 	b.answer(e.untilRoom())
-	e.advance()
+	if slices.ContainsFunc(b.Admissions, func(a Admission) bool { return a.Err == nil }) {
+		e.advance()
+	}
 }
 
 // Stranded reports whether the node cannot get its clients' transactions saved.

@@ -89,12 +89,16 @@ func (m *metrics) observe(final engine.Final) {
 }
 
 func (m *metrics) admitted(admissions []engine.Admission) {
-	for _, admission := range admissions {
-		outcome := "accepted"
-		if admission.Err != nil {
-			outcome = admission.Err.Code
+	for len(admissions) > 0 {
+		refusal, outcome, alike := admissions[0].Err, "accepted", 1
+		if refusal != nil {
+			outcome = refusal.Code
 		}
-		m.submitted.WithLabelValues(outcome).Inc()
+		for alike < len(admissions) && admissions[alike].Err == refusal {
+			alike++
+		}
+		m.submitted.WithLabelValues(outcome).Add(float64(alike))
+		admissions = admissions[alike:]
 	}
 }
 

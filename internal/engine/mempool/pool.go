@@ -174,13 +174,16 @@ func (p *Pool) refusal(e *Entry, behind int) error {
 	}
 }
 
-// fits keeps three quarters of the allowance for fresh entries, whatever a backlog has taken.
-func (p *Pool) fits(e *Entry, behind int) bool {
-	left := max(p.limits.Bytes-p.byClass.total(), p.limits.Bytes/4*3-p.byClass.fresh) - behind
-	if e.Backlog {
-		left = p.limits.Backlog - p.byClass.backlog - behind
+// left keeps three quarters of the allowance for fresh entries, whatever a backlog has taken.
+func (p *Pool) left(backlog bool) int {
+	if backlog {
+		return p.limits.Backlog - p.byClass.backlog
 	}
-	held := p.ready.byOwner[e.Owner]
+	return max(p.limits.Bytes-p.byClass.total(), p.limits.Bytes/4*3-p.byClass.fresh)
+}
+
+func (p *Pool) fits(e *Entry, behind int) bool {
+	left, held := p.left(e.Backlog)-behind, p.ready.byOwner[e.Owner]
 	return held < ownersShare*left && p.leash.lets(e.Owner, held) && held+weight(e.Tx) <= p.ready.capacity-p.ready.used || held+weight(e.Tx) <= p.floor
 }
 

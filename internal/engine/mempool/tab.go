@@ -18,6 +18,13 @@ type Tab struct {
 // OpenTab starts a batch.
 func (p *Pool) OpenTab() *Tab { return &Tab{pool: p, byOwner: map[Owner]int{}, pledges: pledges{}} }
 
+// IsFull reports whether Reserve would fail for every owner.
+func (t *Tab) IsFull(backlog bool) bool {
+	t.pool.mutex.RLock()
+	defer t.pool.mutex.RUnlock()
+	return t.pool.floor == 0 && t.pool.left(backlog) <= t.bytes
+}
+
 // Reserve takes room in an owner's share for a transaction that is ready.
 func (t *Tab) Reserve(owner Owner, tx *chain.Tx, backlog bool) error {
 	p := t.pool

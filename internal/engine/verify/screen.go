@@ -36,45 +36,74 @@ type Sieve struct {
 	Soonest chain.Time
 }
 
-// Screen parses transactions and sifts them. Each keeps a copy of its bytes, and so not the message that brought it.
+// Screen parses transactions and sifts them. Each that stands keeps a copy of its bytes, and so not the message that brought it.
 func (v *Verifier) Screen(raw [][]byte, sieve Sieve, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner, backlog bool) []Candidate {
 	v.Work.TxsParsed.Add(uint64(len(raw)))
-	candidates := make([]Candidate, len(raw))
-	for i := range candidates {
-		c := &candidates[i]
-		c.Tx, c.Err = chain.ParseTx(v.Domain.Network, slices.Clone(raw[i]))
-		c.Backlog = backlog
+	candidates, tab := make([]Candidate, len(raw)), pool.OpenTab()
+	for window := range slices.Chunk(candidates, siftedAtOnce) {
+		if !tab.IsFull(backlog) || !v.turnAway(window, raw, sieve, pool) {
+			for i := range window {
+				c := &window[i]
+				c.Tx, c.Err = chain.ParseTx(v.Domain.Network, slices.Clone(raw[i]))
+				c.Backlog = backlog
+			}
+			sieve.sift(window, pool, tab, owner)
+		}
+		raw = raw[len(window):]
 	}
-	sieve.Sift(candidates, pool, owner)
 	return candidates
 }
+
+// turnAway answers for transactions that have come to a full pool, as most do in an overload. It copies none and hashes them
+// together, only to find those that the node has already. It does nothing if any deserves another answer, and reports whether it did.
+func (v *Verifier) turnAway(window []Candidate, raw [][]byte, s Sieve, pool *mempool.Pool) bool {
+	txs, err := chain.ParseTxs(v.Domain.Network, raw[:len(window)])
+	if err != nil || slices.ContainsFunc(txs, s.isTooLate) {
+		return false
+	}
+	for i, tx := range txs {
+		if window[i] = (Candidate{Tx: tx, Copy: s.isCopy(tx, pool)}); !window[i].Copy {
+			window[i].Err = mempool.ErrNoRoom
+		}
+	}
+	return true
+}
+
+func (s Sieve) isCopy(tx *chain.Tx, pool *mempool.Pool) bool {
+	return s.Gate.Saved(tx.ID) || pool.Holds(tx)
+}
+
+func (s Sieve) isTooLate(tx *chain.Tx) bool { return tx.Guard.Expiry < s.Soonest }
 
 // siftedAtOnce is enough to keep memory busy, and few enough that what they read stays in the cache.
 const siftedAtOnce = 64
 
 // Sift judges candidates for a pool. owner says against whom one counts there.
 func (s Sieve) Sift(candidates []Candidate, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner) {
-	senders, tab := make([]chain.Address, 0, min(len(candidates), siftedAtOnce)), pool.OpenTab()
+	tab := pool.OpenTab()
 	for window := range slices.Chunk(candidates, siftedAtOnce) {
-		senders = senders[:0]
-		for i := range window {
-			c := &window[i]
-			if c.Err != nil {
-				continue
-			}
-			// In an overload most are refused, so that must cost next to nothing.
-			if c.Copy = s.Gate.Saved(c.Tx.ID) || pool.Holds(c.Tx); c.Copy || c.Tx.Guard.Expiry < s.Soonest {
-				continue
-			}
-			if c.Err = tab.Reserve(owner(c.Tx), c.Tx, c.Backlog); c.Err == nil {
-				senders = append(senders, c.Tx.FeePayer())
-			}
+		s.sift(window, pool, tab, owner)
+	}
+}
+
+func (s Sieve) sift(window []Candidate, pool *mempool.Pool, tab *mempool.Tab, owner func(*chain.Tx) mempool.Owner) {
+	senders := make([]chain.Address, 0, len(window))
+	for i := range window {
+		c := &window[i]
+		if c.Err != nil {
+			continue
 		}
-		s.Gate.Prefetch(senders)
-		for i := range window {
-			if c := &window[i]; c.Stands() {
-				c.Err = s.admit(c, pool, tab)
-			}
+		if c.Copy = s.isCopy(c.Tx, pool); c.Copy || s.isTooLate(c.Tx) {
+			continue
+		}
+		if c.Err = tab.Reserve(owner(c.Tx), c.Tx, c.Backlog); c.Err == nil {
+			senders = append(senders, c.Tx.FeePayer())
+		}
+	}
+	s.Gate.Prefetch(senders)
+	for i := range window {
+		if c := &window[i]; c.Stands() {
+			c.Err = s.admit(c, pool, tab)
 		}
 	}
 }
@@ -85,7 +114,7 @@ func (s Sieve) admit(c *Candidate, pool *mempool.Pool, tab *mempool.Tab) (err er
 	switch {
 	case err != nil && !c.Unfunded:
 		return err
-	case c.Tx.Guard.Expiry < s.Soonest:
+	case s.isTooLate(c.Tx):
 		return ErrTooLate
 	default:
 		return tab.Pledge(c.Tx.Purse(), c.Pledge)

@@ -248,6 +248,10 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 
 func answerOf(admissions []engine.Admission, compact bool) (*harborv1.Progress, []chain.TxID) {
 	progress, accepted := &harborv1.Progress{AnswersRequest: true}, make([]chain.TxID, 0, len(admissions))
+	// An overload refuses thousands for one cause.
+	var refusals []harborv1.Refusal
+	var cause *engine.Refusal
+	var detail string
 	for index, admission := range admissions {
 		if admission.Err == nil {
 			if accepted = append(accepted, admission.ID); !compact {
@@ -255,10 +259,14 @@ func answerOf(admissions []engine.Admission, compact bool) (*harborv1.Progress, 
 			}
 			continue
 		}
-		refusal := &harborv1.Refusal{
-			Index: uint32(index), Code: admission.Err.Code, Detail: validText(admission.Err.Detail),
-			RetryAfterMs: uint32(admission.Err.RetryAfter.Milliseconds()),
+		if refusals == nil {
+			refusals, progress.Refusals = make([]harborv1.Refusal, len(admissions)-index), make([]*harborv1.Refusal, 0, len(admissions)-index)
 		}
+		if admission.Err != cause {
+			cause, detail = admission.Err, validText(admission.Err.Detail)
+		}
+		refusal := &refusals[len(progress.Refusals)]
+		refusal.Index, refusal.Code, refusal.Detail, refusal.RetryAfterMs = uint32(index), cause.Code, detail, uint32(cause.RetryAfter.Milliseconds())
 		if admission.ID != (chain.TxID{}) {
 			refusal.Id = admission.ID.String()
 		}
