@@ -1,6 +1,9 @@
 package flow
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // An Allowance is how many bytes of transactions an entry node may hold and send until the next block.
 type Allowance struct {
@@ -23,6 +26,8 @@ type Outcome struct {
 	Left int
 	// Spare is the room for which its leader says that it had nothing fresh.
 	Spare int
+	// WasSkipped means that its first round was.
+	WasSkipped bool
 }
 
 // A share is what an entry node remembers of recent blocks. Each figure fades by a quarter with each block, so a leader
@@ -32,6 +37,8 @@ type share struct {
 	window int
 	// saved and bytes are running sums of the Outcomes, and so come to four blocks' worth.
 	saved, bytes float64
+	// excess counts the recent full blocks that no lost turn explains, and is negative after such a turn. Other blocks let it fade.
+	excess int
 }
 
 // LaterBytes is how much a block of this leader should hold at a later height. The offers for that have not come yet,
@@ -62,6 +69,10 @@ func (w *Window) allow(last Outcome) Allowance {
 	spare := max(reported, s.window/4-last.Bytes, 0) * max(expected-last.Left, 0) / expected
 	// Blocks differ, so a queue of nearly one more must not cost anyone a refusal.
 	blocksUnderWay := min(1.75+2*w.Pace.Usual().Seconds()/w.Pace.Period().Seconds(), 4)
+	// What a lost turn has held up will soon be saved, and a refusal would cost its client another second.
+	if s.weigh(last.WasSkipped, reported < window/8); s.excess < 0 {
+		blocksUnderWay *= 1.5
+	}
 	a := Allowance{
 		Held: int(float64(min(expected+spare, s.window)) * blocksUnderWay), Share: share, Sure: sure,
 		Spare: window - last.Bytes, IsFull: last.Bytes > window/2 && reported < window/8,
@@ -71,4 +82,18 @@ func (w *Window) allow(last Outcome) Allowance {
 		a.Backlog /= 4
 	}
 	return a
+}
+
+// blocksToDrain is how many full blocks a lost turn explains. It costs about two blocks, and a load of three quarters leaves a quarter of each.
+const blocksToDrain = 6
+
+func (s *share) weigh(wasSkipped, isFull bool) {
+	switch {
+	case wasSkipped:
+		s.excess = max(s.excess-blocksToDrain, -blocksToDrain)
+	case isFull:
+		s.excess = min(s.excess+1, 2*blocksToDrain)
+	default:
+		s.excess -= cmp.Compare(s.excess, 0)
+	}
 }

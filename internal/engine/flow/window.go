@@ -39,6 +39,8 @@ type Window struct {
 	Pace  *pace.Pace
 	// Cores takes how many cores the ledger uses, and returns how many it may.
 	Cores func(used float64) float64
+	// Demand is the bytes of fresh transactions for which entry nodes have asked this node, as the leader of the open turn.
+	Demand int
 
 	granted float64
 	uplink  uplink
@@ -131,12 +133,32 @@ func (w *Window) Hear(p *peerset.Peer, offer Rate, now time.Duration) {
 // A validator that has made no offer counts as being like this one.
 //
 // It is four fifths of what a quorum has offered: to wait for more would give a minority a veto, and
-// fewer could not finish the block. The first two failures halve it, in case the cause is in the links.
+// fewer could not finish the block. Each of the first two failures may halve it, in case its size was the cause.
 func (w *Window) BlockBytes(failed int, now time.Duration) int {
 	if w.stale {
 		w.agreed, w.stale = w.quorumOffer(now), false
 	}
-	return max(w.bytesAt(w.agreed)>>min(failed, 2), leastBlockBytes)
+	bytes := w.bytesAt(w.agreed)
+	if failed > 0 {
+		bytes = w.AtOnce(bytes) >> min(failed-1, 1)
+	}
+	return max(bytes, leastBlockBytes)
+}
+
+// overloadAt is how many full blocks, past or asked for, show that the load does not fit.
+const overloadAt = 2
+
+// AtOnce is how much of a window a leader may take that starts late, or follows a failed round.
+//
+// While the load fits, a queue is worth a late block, since half blocks would never drain it. In an overload there is always a
+// queue, and a half block restores the pace. So it does on a slow link.
+//
+// A minority can feign an overload, which leaves that half. Or it can lose its own turn, which buys a few blocks of a size that a quorum has offered.
+func (w *Window) AtOnce(window int) int {
+	if w.Demand/window+w.share.excess >= overloadAt {
+		return window / 2
+	}
+	return max(window-int(time.Duration(window)*2*w.Sending(window)/w.Pace.Period()), window/2)
 }
 
 // CheckedBytes is how much of another's block this node checks before a quorum has vouched for it: twice what

@@ -85,6 +85,16 @@ func (b *Bank) OnForward(p *peerset.Peer, isBacklog bool, txs, bytes int) {
 	}
 }
 
+// Asked returns how much credit for fresh transactions has been asked for at a height.
+func (b *Bank) Asked(height uint64) (bytes int) {
+	for _, a := range b.accounts {
+		if a.height == height && !a.isBacklog {
+			bytes += a.wanted + a.granted
+		}
+	}
+	return bytes
+}
+
 // OnFinal closes the accounts up to a height.
 func (b *Bank) OnFinal(height uint64) {
 	isOver := func(a *account) bool { return a.height <= height }

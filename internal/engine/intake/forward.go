@@ -32,6 +32,7 @@ func (in *Pools) Forward(h *height.Height, alarm *pace.Alarm) {
 			in.bank.OnDemand(nil, h.Member(h.Self).Key, demand, h.Turn)
 		}
 	}
+	in.Window.Demand = in.bank.Asked(h.Turn)
 	for _, grant := range in.bank.Advance(h.Turn, func(number uint64) forward.Vacancy { return in.vacancy(h, number) }, alarm) {
 		if grant.To != nil {
 			in.Out.Send(outbox.Control, peerset.To(grant.To), &wire.Message{Credit: &grant.Credit})
@@ -125,7 +126,7 @@ func (in *Pools) OnFinal(h *height.Height, executed *ledger.Executed, savedBytes
 	if in.Stranded() != was {
 		in.OnStranded()
 	}
-	block.Left = in.Clients.FreshBefore(builtAt - pace.LongestTrip)
+	block.Left, block.WasSkipped = in.Clients.FreshBefore(builtAt-pace.LongestTrip), h.Final().Round > 0
 	in.Allow(block)
 }
 

@@ -63,6 +63,8 @@ type Moment struct {
 	Delay time.Duration
 	// Window is how many bytes the block may hold, which can change while it streams. A backlog may fill it to Backlog.
 	Window, Backlog int
+	// AtOnce, if over half of the window, is what even a leader that starts late may take.
+	AtOnce int
 	// Work tells how long a block of so many bytes keeps a validator busy.
 	Work func(bytes int) time.Duration
 	// Sending tells how long they take to leave the leader, and Part how many its link should be given at once.
@@ -186,7 +188,7 @@ func (l *Leader) backlogRoom(fresh int) int {
 	return max((l.bytes-l.backlog+fresh)/shares-l.backlog, l.lowWater-l.bytes-fresh, 0)
 }
 
-// accrue lets out half of the window at once, and the rest at a rate that the leader's link sustains, until the last
+// accrue lets out at least half of the window at once, and the rest at a rate that the leader's link sustains, until the last
 // of it could just leave in time. So a leader that starts late makes a smaller block, and the ledger gets back on time.
 // Unused room builds up to half the window, since validators cannot save up their idle time.
 func (l *Leader) accrue(m Moment, now time.Duration) {
@@ -194,7 +196,7 @@ func (l *Leader) accrue(m Moment, now time.Duration) {
 	until, span := min(now, m.Due-m.Delay-sending/3), max(sending*7/4, period/2)
 	most := max(l.room, m.Window/2)
 	if !l.started || l.bytes == 0 && now-l.begunAt < period/4 {
-		l.started, l.room, l.roomAt, most = true, m.Window/2, l.begunAt, m.Window
+		l.started, l.room, l.roomAt, most = true, max(m.AtOnce, m.Window/2), l.begunAt, m.Window
 	}
 	if until > l.roomAt {
 		l.room, l.roomAt = l.room+int(time.Duration(m.Window)*(until-l.roomAt)/span), until

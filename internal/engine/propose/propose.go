@@ -97,7 +97,7 @@ func (p *Proposer) moment(h *height.Height, t ahead.Target, start time.Duration)
 	}
 	if !p.makesOnlyEmptyBlocks(h) {
 		moment.Window = p.Window.BlockBytes(h.Failed, p.Uptime())
-		moment.Backlog = p.Window.BacklogBytes(moment.Window)
+		moment.Backlog, moment.AtOnce = p.Window.BacklogBytes(moment.Window), p.Window.AtOnce(moment.Window)
 	}
 	return moment
 }
