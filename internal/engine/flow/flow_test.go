@@ -280,3 +280,37 @@ func TestAllThatIsSentUnaskedFitsInOneBlock(t *testing.T) {
 		require.LessOrEqual(t, unasked, max(bytes+spare, leastBlockBytes))
 	})
 }
+
+func TestLostPacketsDoNotLowerARateThatWasReachedTwice(t *testing.T) {
+	r := newRig(t)
+	r.work(5, mega, 100*mega)
+	for _, ms := range []time.Duration{90, 90, 200, 180, 220} {
+		r.trial(allAfter(ms * time.Millisecond))
+	}
+	require.InEpsilon(t, mega*linkShare, r.OfferAfterBlock(), 0.01)
+	r.trial(allAfter(900 * time.Millisecond))
+	r.trial(allAfter(900 * time.Millisecond))
+	require.InEpsilon(t, mega/10*linkShare, r.Offered(), 0.01, "a link that has become slow is not believed")
+}
+
+func TestALateLeaderTakesAWholeWindowOnlyWhileTheLoadFits(t *testing.T) {
+	r := newRig(t)
+	r.work(5, mega, 4*mega)
+	partAfter := func(blocks int, each Outcome) float64 {
+		for range blocks {
+			r.OnFinal(each)
+		}
+		return float64(r.AtOnce(mega)) / mega
+	}
+	roomy, full, skipped := Outcome{Bytes: mega, Spare: mega}, Outcome{Bytes: mega}, Outcome{Bytes: mega, WasSkipped: true}
+	require.InDelta(t, 1, partAfter(20, roomy), 0.01)
+	r.Demand = overloadAt * mega
+	require.InDelta(t, 0.5, partAfter(0, roomy), 0.01, "a flood shows before its first block")
+	r.Demand = 0
+	partAfter(1, skipped)
+	require.InDelta(t, 1, partAfter(blocksToDrain, full), 0.01)
+	require.InDelta(t, 0.5, partAfter(20, full), 0.01)
+	require.InDelta(t, 0.5, partAfter(1, skipped), 0.01, "one lost turn has hidden an overload")
+	r.trial(allAfter(90 * time.Millisecond))
+	require.InDelta(t, 0.5, partAfter(20, roomy), 0.01, "the link cannot send so much at once")
+}
