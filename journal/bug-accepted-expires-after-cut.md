@@ -9,6 +9,7 @@ Some also expired in the first seconds of the flood itself, which has not been t
 The doors had gone by the old capacity. A payment that was traced got three tries in its 10 s.
 
 **What was tried.** A node that sees a cut allows for six missed blocks, which protects what it accepts from then on. Holding back what a block left out, so that it went first at the next leader, did not help.
+[Four more designs](draining-a-queue.md#payments-still-expire-at-a-cut) did not cure it.
 Untried: giving riders' transactions a room of their own at the carrier, and sending those near expiry to every coming leader.
 
 **Test.** `TestAFullLedgerSavesWhatItAcceptedJustBeforeACut` plays up to twelve seeds, and is expected to fail.

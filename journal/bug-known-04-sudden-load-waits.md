@@ -49,4 +49,6 @@ The load is 560 KB a block, and the window 600 to 750 KB. A faulty turn costs ab
 
 Only dropping every guard at once helps, and those guards keep the pace of full machines. Letting a slow block count for less, by itself, took them from 0.96 blocks a second to 0.84. None was kept.
 
+**Eased.** [Late leaders now drain the queue](draining-a-queue.md), which halves the p99. Six of twelve seeds still break the bound.
+
 **Tests.** `TestASuddenLoadBesideFaultyLeadersKeepsWaits` plays that network with up to twelve seeds, and is expected to fail. `TestASuddenLoadOnOneCoreKeepsWaits` and `TestFrozenLeadersInASuddenLoadKeepWaits` keep the two earlier cases.
