@@ -284,8 +284,8 @@ func TestAllThatIsSentUnaskedFitsInOneBlock(t *testing.T) {
 func TestLostPacketsDoNotLowerARateThatWasReachedTwice(t *testing.T) {
 	r := newRig(t)
 	r.work(5, mega, 100*mega)
-	for _, ms := range []time.Duration{90, 90, 200, 180, 220} {
-		r.trial(allAfter(ms * time.Millisecond))
+	for _, ms := range []int{90, 90, 200, 180, 220} {
+		r.trial(allAfter(time.Duration(ms) * time.Millisecond))
 	}
 	require.InEpsilon(t, mega*linkShare, r.OfferAfterBlock(), 0.01)
 	r.trial(allAfter(900 * time.Millisecond))
