@@ -82,17 +82,31 @@ func (c *Charge) findSets(launch uint64, setAt SetAt) (err error) {
 }
 
 // Verify checks every signature: the two votes first, since they are the cheaper.
-func (c *Charge) Verify() error {
-	for _, vote := range []*chain.Vote{&c.evidence.First, &c.evidence.Second} {
-		if err := vote.Verify(c.domain, c.signers); err != nil {
-			return err
+func (c *Charge) Verify() error { return c.VerifyUnder(chain.NewestRules) }
+
+// VerifyUnder is Verify as a ledger on some version of the rules does it.
+func (c *Charge) VerifyUnder(rules uint32) error {
+	err := c.verifyVotes(c.domain)
+	if anchor := c.evidence.Anchor; err != nil && anchor != nil && c.evidence.First.Kind == chain.KindPrepare && rules >= chain.ProvenRules {
+		// Bound prepares convict only if both name the final parent.
+		parent := anchor.Header.Parent
+		if anchor.Header.Height < c.Height {
+			parent = anchor.Header.Hash()
 		}
+		err = c.verifyVotes(c.evidence.First.DomainOn(c.domain, parent))
 	}
-	if c.evidence.Anchor == nil {
-		return nil
+	if err != nil || c.evidence.Anchor == nil {
+		return err
 	}
 	if err := c.evidence.Anchor.Verify(c.domain, c.anchorSigners); err != nil {
 		return fmt.Errorf("the evidence's header: %w", err)
 	}
 	return nil
+}
+
+func (c *Charge) verifyVotes(domain chain.Domain) error {
+	if err := c.evidence.First.Verify(domain, c.signers); err != nil {
+		return err
+	}
+	return c.evidence.Second.Verify(domain, c.signers)
 }

@@ -16,6 +16,8 @@ import (
 type Tally struct {
 	// OnConflict, if set, is called when TakeConflicts has more to return.
 	OnConflict func()
+	// Parent is the block to which the height's prepares are bound, or zero.
+	Parent chain.Hash
 
 	domain chain.Domain
 	set    *chain.Set
@@ -143,7 +145,7 @@ func (t *Tally) add(vote *chain.Vote, state ballotState) {
 }
 
 func (t *Tally) holds(vote *chain.Vote) bool {
-	signed := chain.Signed{Key: t.set.Members()[vote.Signer].Key, Digest: vote.Digest(t.domain), Signature: vote.Signature}
+	signed := chain.Signed{Key: t.set.Members()[vote.Signer].Key, Digest: vote.Digest(vote.DomainOn(t.domain, t.Parent)), Signature: vote.Signature}
 	if len(t.verify([]chain.Signed{signed})) > 0 {
 		t.forgeries[vote.Signer]++
 		return false
@@ -244,7 +246,7 @@ func (t *Tally) votes(s chain.Statement) []chain.Vote {
 // check verifies those of votes that are unchecked, throws out the bad, and reports whether there
 // were none.
 func (t *Tally) check(s chain.Statement, votes []chain.Vote) bool {
-	b, digest := t.box(&s), s.Digest(t.domain)
+	b, digest := t.box(&s), s.Digest(s.DomainOn(t.domain, t.Parent))
 	var signers []int
 	var batch []chain.Signed
 	for _, vote := range votes {

@@ -69,6 +69,7 @@ func (e *Engine) tend(h *height.Height, alarm *pace.Alarm) {
 	e.proposer.CheckForwards(h, alarm)
 	e.deliveries.ReportConflicts(h)
 	e.pipeline.Advance(h.LiveRun())
+	e.voteEarly(h)
 	e.resolver.Server.Advance(alarm)
 	e.recovery.CallRoll(h, alarm)
 	e.prover.Advance(h, alarm)
@@ -93,5 +94,18 @@ func (e *Engine) advancing(run job.Runner) job.Runner {
 				e.advance()
 			}
 		})
+	}
+}
+
+// voteEarly checks, runs and prepares the next height's block while that of h is being decided.
+func (e *Engine) voteEarly(h *height.Height) {
+	child, leader := e.ahead.Child(h)
+	if child == nil || child.Outline() == nil {
+		return
+	}
+	if parent := e.voter.EarlyParent(h, leader); parent != nil {
+		child.Follow(e.window.CheckedBytes(0), false)
+		e.pipeline.AdvanceEarly(child.Run(), parent.Hash)
+		e.voter.PrepareEarly(h, parent, child)
 	}
 }

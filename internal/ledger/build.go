@@ -52,9 +52,31 @@ func (m *Machine) Begin(offer Offer, expected int) (*Building, error) {
 }
 
 func (m *Machine) begin(rules Rules, offer Offer, expected int, isCertified bool) (*Building, error) {
-	b := &Building{x: m.newExecution(rules, offer.Time)}
-	b.x.isCertified = isCertified
-	if err := b.x.begin(offer.Leader, offer.Attendance, offer.movesFrom(m.head.Rules)); err != nil {
+	x := m.newExecution(rules, offer.Time)
+	x.isCertified = isCertified
+	return x.build(offer, expected)
+}
+
+// BuildOn is Build on top of a block that follows the head and is undecided. The result ends with that block, unless that is committed.
+func (m *Machine) BuildOn(parent *Executed, offer Offer) (*Executed, error) {
+	if parent.head.Terms.Version != m.head.Terms.Version {
+		return nil, ErrUnsupportedVersion
+	}
+	x := m.executionAfter(parent.head, parent.draft.Draft(), m.rules.After(parent.head), offer.Time)
+	x.below = parent.saved
+	building, err := x.build(offer, len(offer.Txs))
+	if err != nil {
+		return nil, err
+	}
+	return building.Finish()
+}
+
+// Head returns what the head will be if the block is committed.
+func (e *Executed) Head() *Head { return e.head }
+
+func (x *execution) build(offer Offer, expected int) (*Building, error) {
+	b := &Building{x: x}
+	if err := b.x.begin(offer.Leader, offer.Attendance, offer.movesFrom(x.head.Rules)); err != nil {
 		b.Discard()
 		return nil, err
 	}

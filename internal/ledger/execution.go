@@ -44,6 +44,9 @@ func (e *Executed) Discard() { e.draft.Discard() }
 // An execution is a block on its way through the steps of a Building.
 type execution struct {
 	*Machine
+	// head is the block's parent. below has that one's transactions, if it is undecided.
+	head  *Head
+	below *savedTxs
 	// rules have the application that runs this block.
 	rules Rules
 	draft *state.Draft
@@ -80,11 +83,15 @@ type execution struct {
 }
 
 func (m *Machine) newExecution(rules Rules, time chain.Time) *execution {
-	x := &execution{Machine: m, rules: rules, draft: m.tree.Draft(), room: m.head.Room, used: m.head.open.used}
-	moment := app.Moment{Domain: m.head.Domain, Height: m.head.NextTurn(), Time: time, Version: m.head.Terms.Version, Rules: m.head.Rules}
+	return m.executionAfter(m.head, m.tree.Draft(), rules, time)
+}
+
+func (m *Machine) executionAfter(head *Head, draft *state.Draft, rules Rules, time chain.Time) *execution {
+	x := &execution{Machine: m, head: head, rules: rules, draft: draft, room: head.Room, used: head.open.used}
+	moment := app.Moment{Domain: head.Domain, Height: head.NextTurn(), Time: time, Version: head.Terms.Version, Rules: head.Rules}
 	x.run = app.NewRun(x.store()).Serve(rules.Application)
 	x.app = x.run.Context(app.Namespace, moment)
-	x.role = &Block{Context: x.run.Context(rules.Role.Namespace(), moment), Number: m.head.Height + 1, Previous: &m.head.Outcome, execution: x}
+	x.role = &Block{Context: x.run.Context(rules.Role.Namespace(), moment), Number: head.Height + 1, Previous: &head.Outcome, execution: x}
 	return x
 }
 
@@ -169,7 +176,10 @@ func bytesPerTx(last chain.BlockUse) int {
 
 func (x *execution) outcomeOf(id *chain.TxID) (succeeded, saved bool) {
 	if succeeded, saved = x.saved.outcomeOf(id, 0); !saved {
-		succeeded, saved = x.recent.outcomeOf(id)
+		succeeded, saved = x.recent.outcomeSince(id, rememberedSince(x.head.Time))
+	}
+	if !saved && x.below != nil {
+		succeeded, saved = x.below.outcomeOf(id, 0)
 	}
 	return succeeded, saved
 }

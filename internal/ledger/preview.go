@@ -39,7 +39,7 @@ type Forecast struct {
 func Preview(rules Rules, state app.Reader, s Setting, tx *chain.Tx) (*Forecast, error) {
 	head := &Head{Domain: s.Moment.Domain, Rules: s.Moment.Rules, Room: s.Room}
 	head.Terms, head.LeaseEnd = s.Terms, s.LeaseEnd
-	x := &execution{Machine: &Machine{rules: rules, head: head}, rules: rules, room: s.Room}
+	x := &execution{Machine: &Machine{rules: rules, head: head}, head: head, rules: rules, room: s.Room}
 	namespace := ConsumerNamespace
 	if rules.Role != nil {
 		namespace = rules.Role.Namespace()

@@ -28,8 +28,12 @@ const mostEmptied = 4
 func groupOf(id *chain.TxID) chain.Time { return id.Expiry() / chain.Time(chain.Second) }
 
 func (r *recentTxs) outcomeOf(id *chain.TxID) (succeeded, saved bool) {
+	return r.outcomeSince(id, r.since)
+}
+
+func (r *recentTxs) outcomeSince(id *chain.TxID, since chain.Time) (succeeded, saved bool) {
 	if group := r.groups[groupOf(id)]; group != nil {
-		return group.outcomeOf(id, r.since)
+		return group.outcomeOf(id, since)
 	}
 	return false, false
 }

@@ -79,6 +79,14 @@ func (h *Head) Gap() chain.Duration {
 	return chain.GapWithin(h.Settings.BlockInterval, h.BlockGap)
 }
 
+// Binding returns the hash to which the next height's prepares are bound, or zero if they are plain.
+func (h *Head) Binding() (parent chain.Hash) {
+	if h.MostQuickBlocks() > 0 {
+		parent = h.Hash
+	}
+	return parent
+}
+
 // MostQuickBlocks returns how many the turn of the next block may have.
 func (h *Head) MostQuickBlocks() uint64 {
 	if h.Height == 0 {

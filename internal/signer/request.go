@@ -67,6 +67,8 @@ type Proof struct {
 	Locked *chain.Header
 	// Sets are the encoded sets that those headers name. The one that Memory.Trusted names may be left out.
 	Sets [][]byte `max:"2"`
+	// Binding is the parent to which the height's prepares are bound, or zero.
+	Binding chain.Hash
 }
 
 // Recover moves a signer that had lost its record to a position that its former self cannot have passed.

@@ -8,6 +8,9 @@ import (
 	"harbor/light"
 )
 
+// mostEarlyVotes leaves room in the record for the two that name no parent.
+const mostEarlyVotes = 62
+
 // A change is one request's work on a copy of the state. It replaces slices, since the stored state shares them.
 type change struct {
 	state
@@ -20,7 +23,11 @@ func (c *change) vote(statements []chain.Statement) error {
 		return refuse(Malformed, "a vote has no statement")
 	}
 	at := statements[0].Position
-	isEarly := at == chain.Position{Height: c.Position.Height + 1} && c.proof.Lock == nil
+	reach := c.Position.Height + 1
+	if c.proof.Binding != (chain.Hash{}) && len(statements) == 1 && statements[0].Kind == chain.KindPrepare {
+		reach++
+	}
+	isEarly := at.Round == 0 && at.Height > c.Position.Height && at.Height <= reach && c.proof.Lock == nil
 	for _, s := range statements {
 		if !s.Kind.IsValid() || s.Position != at || (s.Kind == chain.KindSkip) != (s.Block == chain.Hash{}) {
 			return refuse(Malformed, "a vote's statements are of no known kind, or of different positions")
@@ -46,13 +53,23 @@ func (c *change) vote(statements []chain.Statement) error {
 }
 
 func (c *change) add(s chain.Statement) error {
-	for _, signed := range c.SignedAt(s.Position) {
+	for _, signed := range c.SignedOn(s.Position, c.proof.Binding) {
 		if signed == s {
 			return nil
 		}
 		if signed.Kind == s.Kind { // S1
 			return refuse(Unsafe, "another %v is already signed at %v", s.Kind, s.Position)
 		}
+	}
+	if s.Kind == chain.KindPrepare && s.Round == 0 && c.proof.Binding != (chain.Hash{}) {
+		if len(c.Early) >= mostEarlyVotes {
+			return refuse(Unsafe, "it has signed too many early votes")
+		}
+		if c.Early = append(slices.Clip(c.Early), EarlyVote{s, c.proof.Binding}); s.Position != c.Position {
+			return nil
+		}
+		c.Voted = true
+		return c.checkLock(s)
 	}
 	if s.Position != c.Position {
 		c.Early = append(slices.Clip(c.Early), EarlyVote{Statement: s})
@@ -119,9 +136,9 @@ func (m *Memory) Enter(at chain.Position, opening *chain.Certificate) {
 	if at.Height > m.Position.Height {
 		m.Lock, m.Voted = nil, m.HasVoted(at.Height)
 	}
-	adopted := m.SignedAt(at)
+	adopted := m.SignedOn(at, chain.Hash{})
 	m.Position, m.Opening, m.Statements = at, opening, adopted
-	m.Early = slices.DeleteFunc(slices.Clone(m.Early), func(v EarlyVote) bool { return v.Height <= at.Height })
+	m.Early = slices.DeleteFunc(slices.Clone(m.Early), func(v EarlyVote) bool { return v.Before(at) || v.Position == at && v.Parent == chain.Hash{} })
 }
 
 // Add remembers a statement at Position.
@@ -137,12 +154,21 @@ func (m *Memory) HasVoted(height uint64) bool {
 }
 
 // SignedAt returns what is remembered of a position, early votes included.
-func (m *Memory) SignedAt(at chain.Position) (signed []chain.Statement) {
+func (m *Memory) SignedAt(at chain.Position) []chain.Statement {
+	return m.signed(at, func(chain.Hash) bool { return true })
+}
+
+// SignedOn is SignedAt without the votes that are bound to another parent.
+func (m *Memory) SignedOn(at chain.Position, parent chain.Hash) []chain.Statement {
+	return m.signed(at, func(bound chain.Hash) bool { return bound == parent || bound == chain.Hash{} })
+}
+
+func (m *Memory) signed(at chain.Position, counts func(parent chain.Hash) bool) (signed []chain.Statement) {
 	if at == m.Position {
-		return m.Statements
+		signed = slices.Clip(m.Statements)
 	}
 	for _, early := range m.Early {
-		if early.Position == at {
+		if early.Position == at && counts(early.Parent) {
 			signed = append(signed, early.Statement)
 		}
 	}

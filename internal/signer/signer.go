@@ -44,6 +44,8 @@ type state struct {
 	Status
 	trust trust
 	keys  keyring
+	// final is the newest block whose certificate it has checked since it was opened.
+	final light.Link
 }
 
 var errClosed = errors.New("the signer has been closed")
@@ -154,7 +156,7 @@ func (s *Signer) vote(v *Vote) (*Reply, error) {
 		return nil, err
 	}
 	for _, statement := range v.Statements {
-		reply.Signatures = append(reply.Signatures, key.Sign(statement.Digest(s.config.Genesis.Domain)))
+		reply.Signatures = append(reply.Signatures, key.Sign(statement.Digest(statement.DomainOn(s.config.Genesis.Domain, v.Proof.Binding))))
 	}
 	return reply, nil
 }

@@ -58,6 +58,15 @@ func (c *change) knowsSetOf(height uint64) bool { return c.trust.height == heigh
 
 // verify is S4, for a certificate that is not below the signer's height.
 func (c *change) verify(certificate *chain.Certificate) error {
+	// A bound certificate may rest on a parent that never becomes final, and so proves nothing by itself.
+	if parent := (light.Link{Height: certificate.Height - 1, Hash: c.proof.Binding}); certificate.Kind == chain.KindPrepare && parent.Hash != (chain.Hash{}) && c.final != parent {
+		if err := c.followTo(certificate.Height); err != nil {
+			return err
+		}
+		if c.final != parent {
+			return refuse(Malformed, "the lock is bound to another block than the final one")
+		}
+	}
 	if !c.knowsSetOf(certificate.Height) {
 		if locked := c.proof.Locked; locked != nil && certificate.Block == locked.Hash() {
 			set, err := c.vouch(locked, certificate)
@@ -103,6 +112,7 @@ func (c *change) follow() error {
 		return err
 	}
 	c.trust = trust{header.Height + 1, header.NextProviderHeight, next, true}
+	c.final = light.LinkOf(header)
 	c.Enter(chain.Position{Height: header.Height + 1}, &parent.Certificate)
 	return nil
 }
@@ -127,7 +137,7 @@ func (c *change) vouch(header *chain.Header, certificate *chain.Certificate) (*c
 }
 
 func (c *change) checkSignatures(certificate *chain.Certificate, set *chain.Set) error {
-	if err := certificate.Verify(c.signer.config.Genesis.Domain, set); err != nil {
+	if err := certificate.Verify(certificate.DomainOn(c.signer.config.Genesis.Domain, c.proof.Binding), set); err != nil {
 		return refuse(Malformed, "%v", err)
 	}
 	return nil

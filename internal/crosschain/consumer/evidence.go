@@ -65,7 +65,7 @@ func (p *progress) recordEvidence(b *ledger.Block, evidence *chain.Evidence) err
 	case p.Outbox.Length-b.Previous.Log.Length >= evidencePerBlock:
 		return errBlockFull
 	}
-	if err := charge.Verify(); err != nil {
+	if err := charge.VerifyUnder(b.Rules); err != nil {
 		return err
 	}
 	if full {

@@ -82,7 +82,7 @@ func (q *inquiry) doubleSign(evidence *chain.Evidence) error {
 	if err := penalty.CheckRoom(&q.c.View, offender); err != nil && !q.inOutbox {
 		return err
 	}
-	if err := charge.Verify(); err != nil {
+	if err := charge.VerifyUnder(q.c.Rules); err != nil {
 		return err
 	}
 	penalty.Impose(q.c, offender, proof, q.settings)

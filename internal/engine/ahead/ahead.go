@@ -4,7 +4,7 @@
 // make one in 310 ms. So it sends the parts and the outline of up to wire.MostAhead further heights. Those name no parent and
 // are no votes: a validator holds them until it gets there, and then runs them on whatever block is final.
 //
-// Nothing is run or signed early, so nothing here bears on safety. Parts that turn out not to fit cost their leader the round.
+// Package voter may prepare the first of them early. Parts that turn out not to fit cost their leader the round.
 package ahead
 
 import (
@@ -32,6 +32,8 @@ type Blocks struct {
 	own  map[uint64]*roundblock.Block
 	// helped only bounds what a leader can have this node pass on.
 	helped map[place]*roundblock.Block
+	// children are candidates for an early vote.
+	children map[place]*roundblock.Block
 	// reach is the highest height that a leader may have dealt ahead, as far as this node has seen the term.
 	reach uint64
 }
@@ -47,9 +49,9 @@ func (b *Blocks) Enter(h *height.Height, now time.Duration) (*roundblock.Block, 
 		b.reach = h.Number + wire.MostAhead
 	}
 	at, leads := h.Position(), h.Leader() == h.Self
-	var block *roundblock.Block
-	if leads && at.Round == 0 {
-		block = b.own[h.Number]
+	block := b.adopt(h)
+	if own := b.own[h.Number]; leads && at.Round == 0 && own != nil && restsOn(own, h) {
+		block = own
 		delete(b.own, h.Number)
 	}
 	dealt := len(b.own)
@@ -122,6 +124,9 @@ func (b *Blocks) MayBeStale(h *height.Height) bool { return h.Round.Round == 0 &
 
 // Shows returns the height that an honest peer has surely reached if it sends a message of some position.
 func (b *Blocks) Shows(h *height.Height, m *wire.Message, at chain.Position) uint64 {
+	if m.EarlyVote != nil {
+		return max(at.Height, 1) - 1
+	}
 	if at.Height <= h.Number || at.Round > 0 || m.Shard == nil && m.Part == nil && (m.Proposal == nil || !m.Proposal.IsOutline()) {
 		return at.Height
 	}

@@ -49,6 +49,9 @@ type worker struct {
 	executed *ledger.Executed
 	// draft is of whichever of those two is set.
 	draft *blockstore.Draft
+	// early rests on executed.
+	early      *ledger.Executed
+	earlyDraft *blockstore.Draft
 }
 
 // New returns a pipeline, which needs a machine before any work.
@@ -167,7 +170,7 @@ func (w *worker) discard() {
 	default:
 		return
 	}
-	w.building, w.executed, w.draft = nil, nil, nil
+	w.building, w.executed, w.draft, w.early, w.earlyDraft = nil, nil, nil, nil, nil
 	w.work.RunsDiscarded.Add(1)
 }
 
@@ -208,6 +211,7 @@ func (w *worker) save(block *chain.Block, commit *chain.Certificate) (_ *ledger.
 		return nil, fmt.Errorf("saving block %d: %w", header.Height, err)
 	}
 	w.machine.Commit(executed)
+	w.executed, w.draft, w.early, w.earlyDraft = w.early, w.earlyDraft, nil, nil
 	return executed, nil
 }
 

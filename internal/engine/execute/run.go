@@ -19,6 +19,8 @@ type Run struct {
 	// begun means that the opening has gone to the worker, and fed how many parts have.
 	begun bool
 	fed   int
+	// triedEarly means that it has been offered to an undecided parent.
+	triedEarly bool
 
 	// Result or Err is set once the run is over.
 	Result *ledger.Executed

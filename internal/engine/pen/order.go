@@ -18,6 +18,8 @@ type order struct {
 	// key and ballots are those of a vote.
 	key     chain.PublicKey
 	ballots []ballot
+	// flush stores the block of an early prepare.
+	flush func() error
 	// steps are the headers by which a node has reached a snapshot.
 	steps []*blockstore.Record
 	// forgotten is a vote that the record lacks.
@@ -58,6 +60,21 @@ func (p *Pen) Sign(statement chain.Statement, grounds Grounds, block *chain.Bloc
 	}
 }
 
+// Reaches reports whether the signer would prepare at a height without proof.
+func (p *Pen) Reaches(height uint64) bool { return height <= p.stored.Position.Height+2 }
+
+// SignEarly is Sign for a prepare of the next height, whose parent is undecided.
+func (p *Pen) SignEarly(statement chain.Statement, set *chain.Set, block *chain.Block, then func(chain.Vote)) {
+	p.promised.Early = append(slices.Clip(p.promised.Early), signer.EarlyVote{Statement: statement, Parent: block.Header.Parent})
+	p.orders = append(p.orders, &order{
+		kind: vote, key: set.Members()[p.Seat(set)].Key, ballots: []ballot{{statement, then}}, flush: p.config.Shelf.StageEarly(block),
+		grounds: Grounds{Position: statement.Position, Set: set, Binding: block.Header.Parent},
+	})
+}
+
+// Adopt takes the final parent of a height. The block that was prepared early on it is kept like any other from now on.
+func (p *Pen) Adopt(height uint64, parent chain.Hash) { p.config.Shelf.Adopt(height, parent) }
+
 func (p *Pen) promise(statement chain.Statement, grounds Grounds) {
 	m := &p.promised
 	m.Enter(statement.Position, grounds.Opening)
@@ -69,7 +86,7 @@ func (p *Pen) promise(statement chain.Statement, grounds Grounds) {
 
 // admits reports whether a later statement can share an order's flush, since its grounds hold for the earlier ones too.
 func (o *order) admits(statement chain.Statement, grounds Grounds) bool {
-	return o.kind == vote && o.grounds.Position == grounds.Position && !slices.ContainsFunc(o.ballots, func(b ballot) bool {
+	return o.kind == vote && o.flush == nil && o.grounds.Position == grounds.Position && !slices.ContainsFunc(o.ballots, func(b ballot) bool {
 		isUpheld := o.grounds.Lock == grounds.Lock || b.Kind == chain.KindSkip || b.Kind != chain.KindCommit && b.Block == grounds.Lock.Block
 		return !isUpheld || b.Kind == statement.Kind && b.Statement != statement
 	})
@@ -84,7 +101,9 @@ func (p *Pen) dropOvertaken(at chain.Position) {
 			attends = o
 		}
 	}
-	p.orders = slices.DeleteFunc(p.orders, func(o *order) bool { return o.kind == vote && o != attends && o.grounds.Position.Before(at) })
+	p.orders = slices.DeleteFunc(p.orders, func(o *order) bool {
+		return o.kind == vote && o != attends && (o.flush == nil || o.grounds.Position.Height < at.Height) && o.grounds.Position.Before(at)
+	})
 }
 
 // Follow shows a signer that is not voting the set of a height, if the last one that it was shown cannot vouch for that.
@@ -150,7 +169,7 @@ func (p *Pen) Advance() {
 
 func (p *Pen) run(o *order) {
 	var reply *signer.Reply
-	var flushErr, askErr error
+	var flushErr, earlyErr, askErr error
 	prover := &prover{config: &p.config, memory: p.stored, grounds: &o.grounds}
 	ask := func() {
 		if reply, askErr = prover.ask(o.request); askErr == nil {
@@ -158,6 +177,9 @@ func (p *Pen) run(o *order) {
 		}
 	}
 	jobs := []func(){ask}
+	if o.flush != nil {
+		jobs = append(jobs, func() { earlyErr = o.flush() })
+	}
 	switch flush, lock := p.config.Shelf.TakeFlush(), o.grounds.Lock; {
 	case flush == nil:
 	case lock == nil || lock.Round < voted.KeptRounds:
@@ -176,7 +198,7 @@ func (p *Pen) run(o *order) {
 			if left--; left > 0 {
 				return
 			}
-			if err := errors.Join(flushErr, askErr); err != nil {
+			if err := errors.Join(flushErr, earlyErr, askErr); err != nil {
 				p.config.Fail(err)
 				return
 			}

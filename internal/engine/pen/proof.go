@@ -13,6 +13,8 @@ import (
 type Grounds struct {
 	Position chain.Position
 	Set      *chain.Set
+	// Binding is the block to which the height's prepares are bound, or zero.
+	Binding chain.Hash
 	// Parent is the block before, which ParentSet has signed. Both are nil at height 1.
 	Parent    *chain.CertifiedHeader
 	ParentSet *chain.Set
@@ -34,7 +36,10 @@ type prover struct {
 // ask shows the signer more at each try. While blocks come calmly the first is enough, which has no parent and no set.
 func (p *prover) ask(request func(signer.Proof) *signer.Request) (*signer.Reply, error) {
 	g := p.grounds
-	proof := signer.Proof{Opening: g.Opening, Lock: g.Lock, Locked: g.Locked}
+	proof := signer.Proof{Opening: g.Opening, Lock: g.Lock, Locked: g.Locked, Binding: g.Binding}
+	if g.Binding != (chain.Hash{}) && g.Lock != nil {
+		proof.Parent = g.Parent
+	}
 	if g.Locked != nil && g.Set.Hash() != p.memory.Trusted.Hash {
 		proof.Sets = [][]byte{g.Set.Encode()}
 	}

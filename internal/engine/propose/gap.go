@@ -59,12 +59,16 @@ func (p *Proposer) measure(h *height.Height) distances {
 // A leader among the quorum thus waits until the parent is final or due to be, and a distant one does not.
 func (p *Proposer) nextCut(h *height.Height, undecided uint64) time.Duration {
 	cycle, trip := p.Pace.Cycle(), p.measure(h).toQuorum
-	gap := max(p.Pace.Gap(), busyShare*(cycle-trip))
+	distance := min(trip, p.Pace.LeastSpan())
+	// An early prepare hides one of the two crossings, and none of the work.
+	hidden := distance * 7 / 16
+	gap := max(p.Pace.Gap(), busyShare*(cycle-trip)-hidden)
 	if undecided == 0 {
 		return p.cutAt + gap
 	}
 	ownSpan := max(cycle, trip+cycle*3/8)
-	return max(p.cutAt+max(gap, cycle), h.OpenedAt+time.Duration(undecided+1)*cycle-ownSpan)
+	step := cycle - hidden
+	return max(p.cutAt+max(gap, step), h.OpenedAt+time.Duration(undecided+1)*step-ownSpan)
 }
 
 // isTooBusy reports whether the turn should be one streamed block, which alone keeps full links and cores at work.

@@ -81,7 +81,7 @@ func (p *Proposer) quickOpening(h *height.Height) *wire.Opening {
 func (p *Proposer) outline(h *height.Height, t ahead.Target, isQuick bool, now time.Duration) {
 	outline := &wire.Proposal{
 		Vote:  chain.Vote{Statement: chain.Statement{Kind: chain.KindProposal, Position: t.Stream().Position()}, Signer: uint16(h.Self)},
-		Parts: uint8(t.Stream().Len()), Collectors: voting.Collectors(p.helpers(h, 0, isAround)), Spare: wire.TurnGoesOn,
+		Parts: uint8(t.Stream().Len()), Collectors: voting.QuickCollectors(p.helpers(h, 0, isAround)), Spare: wire.TurnGoesOn,
 	}
 	if p.cutAt = now; !isQuick {
 		outline.Spare = p.spare(h)

@@ -194,7 +194,7 @@ func (b *Block) Deal(part *verify.Part, helpers peerset.Helpers, haste spread.Ha
 		}
 		var finder compact.Finder
 		// A reference counts back from the parent.
-		if !b.IsAhead() {
+		if b.parent.Head.Gap() == 0 {
 			finder = b.config.Past.finder(b.stream.Position().Round)
 		}
 		data = contents.Encode(finder)

@@ -203,7 +203,10 @@ func (p *Planner) Took(h *height.Height) time.Duration {
 }
 
 // workableAt returns when this node had both the proposal or outline of the block of h and its parent.
-func workableAt(h *height.Height) time.Duration { return max(h.Round.Block.EndedAt(), h.OpenedAt) }
+func workableAt(h *height.Height) time.Duration {
+	block := h.Round.Block
+	return max(block.EndedAt(), min(h.OpenedAt, cmp.Or(block.Run().SteppedAt, h.OpenedAt)))
+}
 
 // Trace completes the record of the final block of h, which has just been saved.
 func (p *Planner) Trace(h *height.Height, header *chain.Header) (t trace.Block) {

@@ -85,10 +85,10 @@ func (r *Router) sendVotes(h *height.Height, p *peerset.Peer) {
 		r.Out.Send(outbox.Vote, peerset.To(p), &wire.Message{Proposal: outline})
 	}
 	memory := r.Seat.Signed()
-	if !r.Seat.TakesPart(h) || memory.Position != h.Round.Position {
+	if !r.Seat.TakesPart(h) {
 		return
 	}
-	for _, statement := range memory.Statements {
+	for _, statement := range memory.SignedOn(h.Round.Position, h.Tally.Parent) {
 		switch vote, flushed := h.Tally.Vote(statement, h.Self); {
 		// A certificate may bring the same vote from a host that has taken over, before this one has flushed its block.
 		case !flushed || r.Seat.Pen.IsUnderWay(statement):

@@ -41,6 +41,9 @@ type Seat struct {
 	twinSeenAt time.Duration
 	// wasCleared means that MaySign has said yes.
 	wasCleared bool
+	// sets are those of the height of entered and the two before, if the node has been there. clearedAt is the newest that Q8 has cleared.
+	sets               [3]*chain.Set
+	entered, clearedAt uint64
 }
 
 // IsFollower reports whether the node has no key at all.
@@ -54,7 +57,7 @@ func (s *Seat) Signed() *signer.Memory { return s.Pen.Memory() }
 
 // Grounds returns what the node can show the signer of the current round of h.
 func Grounds(h *height.Height) pen.Grounds {
-	grounds := pen.Grounds{Position: h.Round.Position, Set: h.Set, Opening: h.Opening(), Lock: h.Lock()}
+	grounds := pen.Grounds{Position: h.Round.Position, Set: h.Set, Binding: h.Parent.Binding(), Opening: h.Opening(), Lock: h.Lock()}
 	if h.ParentCommit != nil {
 		grounds.Parent, grounds.ParentSet = &chain.CertifiedHeader{Header: *h.Parent.Header, Certificate: *h.ParentCommit}, h.Parent.Signers
 	}
@@ -103,7 +106,23 @@ func (s *Seat) TakesPart(h *height.Height) bool { return !h.Behind && s.Holds(h)
 func (s *Seat) MaySign(h *height.Height) bool {
 	may := s.Restart.MaySign(h.Round.Position, h.Set, h.Parent.Signers)
 	s.wasCleared = s.wasCleared || may
-	return may
+	return may && (h.Round.Round > 0 || h.Parent.Binding() == chain.Hash{} || s.clearsParent(h))
+}
+
+// Enter takes each new height.
+func (s *Seat) Enter(h *height.Height) {
+	if s.entered+1 != h.Number {
+		s.sets[1] = nil
+	}
+	s.sets, s.entered = [3]*chain.Set{h.Set, h.Parent.Signers, s.sets[1]}, h.Number
+}
+
+// clearsParent is Q8: the node's former self may have prepared early from the height before.
+func (s *Seat) clearsParent(h *height.Height) bool {
+	if s.clearedAt != h.Number && s.Restart.ClearsHeight(h.Parent.Height, s.sets[1], s.sets[2]) {
+		s.clearedAt = h.Number
+	}
+	return s.clearedAt == h.Number
 }
 
 // AwaitedLocks returns the seats whose reports could meet R8, while that keeps this validator from preparing.

@@ -23,7 +23,7 @@ const (
 	Late
 	// Last is what the votes wait for. Its shards are small, since a helper sends one to everyone in turn.
 	Last
-	// Only is a last part that holds a whole block. Its shards grow if that keeps all its helpers near.
+	// Only is a last part that holds a whole block. Its shards are twice as large, and grow further if that keeps all its helpers near.
 	Only
 )
 
@@ -57,7 +57,7 @@ func shapeOf(size, shardBytes, members int, helpers peerset.Helpers, haste Haste
 		needed = max(needed, min((size+lastShardBytes-1)/lastShardBytes, mostLastShards))
 	}
 	if haste == Only {
-		needed = max(fewest, min(needed, helpers.Near*3/4, helpers.Near-leastSpare))
+		needed = max(fewest, min((needed+1)/2, helpers.Near*3/4, helpers.Near-leastSpare))
 	}
 	if helpers.Wary {
 		needed = min(needed, (count-1)/2)

@@ -96,9 +96,9 @@ func (v *Verifier) Votes(votes []chain.Signed) (bad []int) {
 }
 
 // Certificate checks a certificate of a set, apart from the votes for which checked is true.
-func (v *Verifier) Certificate(c *chain.Certificate, set *chain.Set, checked func(*chain.Vote) bool) error {
+func (v *Verifier) Certificate(c *chain.Certificate, set *chain.Set, parent chain.Hash, checked func(*chain.Vote) bool) error {
 	v.Work.SignatureBatches.Add(1)
-	return c.VerifyExcept(v.Domain, set, func(vote *chain.Vote) bool {
+	return c.VerifyExcept(c.DomainOn(v.Domain, parent), set, func(vote *chain.Vote) bool {
 		if checked(vote) {
 			return true
 		}
@@ -158,7 +158,7 @@ func (v *Verifier) attendance(attendance *chain.Certificate, parent Parent) erro
 			known[vote.Signer] = vote
 		}
 	}
-	return v.Certificate(attendance, signers, func(vote *chain.Vote) bool {
+	return v.Certificate(attendance, signers, chain.Hash{}, func(vote *chain.Vote) bool {
 		return vote.Kind == chain.KindCommit && known[vote.Signer] == *vote
 	})
 }

@@ -47,14 +47,16 @@ func (v *Voter) OnVote(h *height.Height, p *peerset.Peer, m *wire.Vote) error {
 // whoever handed it over answers for it.
 func (v *Voter) onCarriedVote(h *height.Height, p *peerset.Peer, m *wire.Vote, tally *consensus.Tally) error {
 	vote := &m.Vote
-	if p.Seat < 0 || !tally.Keeps(vote.Round) {
+	// A node that has just started does not know what the prepares of earlier heights were bound to.
+	isUnbound := vote.Kind == chain.KindPrepare && vote.Height < h.Number && tally.Parent == chain.Hash{} && h.Parent.Gap() > 0
+	if p.Seat < 0 || !tally.Keeps(vote.Round) || isUnbound {
 		return nil
 	}
 	// Several carriers may bring one vote, and its own link too.
 	_, held := tally.Vote(vote.Statement, int(vote.Signer))
 	if !held || !m.Carried && !tally.Checked(vote) {
 		v.Work.VoteSignatures.Add(1)
-		if err := vote.Verify(v.Domain, tally.Set()); err != nil {
+		if err := vote.Verify(vote.DomainOn(v.Domain, tally.Parent), tally.Set()); err != nil {
 			return err
 		}
 		tally.AddGenuine(vote)
@@ -129,7 +131,7 @@ func (v *Voter) TakeCertificate(h *height.Height, certificate *chain.Certificate
 	if certificate == nil || !h.Needs(certificate.Statement) {
 		return nil
 	}
-	if err := v.Verifier.Certificate(certificate, h.Set, h.Tally.Checked); err != nil {
+	if err := v.Verifier.Certificate(certificate, h.Set, h.Tally.Parent, h.Tally.Checked); err != nil {
 		return err
 	}
 	h.Tally.AddCertificate(certificate)

@@ -65,6 +65,8 @@ type Voter struct {
 
 	// position is the height after the newest final block. A flush may end after the voter has left its height.
 	position *height.Height
+	// early is the newest early prepare. Its signature is zero until that is back.
+	early chain.Vote
 }
 
 // Enter makes h the height that is voted on. It gives the rules what the signer remembers of it from before a restart.
@@ -78,6 +80,7 @@ func (v *Voter) Enter(h *height.Height) {
 			h.OnCertificate(certificate, v.Uptime())
 		}
 	}
+	v.Seat.Pen.Adopt(h.Number, h.Parent.Hash)
 	for _, block := range v.Seat.Pen.Kept(h.Number) {
 		v.AddBlock(h, block)
 	}
@@ -85,8 +88,12 @@ func (v *Voter) Enter(h *height.Height) {
 		return
 	}
 	// The round's votes are signed again, for peers that ask. But none leaves a node that lacks its block.
-	for _, statement := range memory.SignedAt(h.Round.Position) {
-		if h.OnSigned(statement); !bringsBlock(statement) || h.Blocks[statement.Block] != nil {
+	for _, statement := range memory.SignedOn(h.Round.Position, h.Tally.Parent) {
+		if h.OnSigned(statement); statement == v.early.Statement {
+			if !v.adopt(h, h.Parent.Hash) && !v.Seat.Pen.IsUnderWay(statement) {
+				v.cast(h, statement)
+			}
+		} else if !bringsBlock(statement) || h.Blocks[statement.Block] != nil {
 			v.sign(h, statement, func(chain.Vote) {})
 		}
 	}

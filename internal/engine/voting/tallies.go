@@ -41,6 +41,7 @@ func (t *Tallies) Enter(head *ledger.Head, commit *chain.Certificate) *consensus
 		t.all[len(t.all)-1].Reach(commit.Round)
 	}
 	current := t.newTally(head.Domain, head.NextSigners)
+	current.Parent = head.Binding()
 	watched := watchedHeights + head.MostQuickBlocks()
 	t.all, t.height = append(slices.Delete(t.all, 0, max(len(t.all)-int(watched), 0)), current), head.Height+1
 	if t.commits == nil {

@@ -42,7 +42,17 @@ func (t *timeline) doubleSign(b *block, evidence *chain.Evidence) *proof {
 		return nil
 	}
 	offender := t.moments[providerHeight].set.Members()[first.Signer]
-	if !offender.Key.Verify(first.Digest(domain), first.Signature) || !offender.Key.Verify(second.Digest(domain), second.Signature) {
+	signedBoth := func(domain chain.Domain) bool {
+		return offender.Key.Verify(first.Digest(domain), first.Signature) && offender.Key.Verify(second.Digest(domain), second.Signature)
+	}
+	// Prepares may be bound to the final parent, and to no other.
+	var parent chain.Hash
+	if anchor := evidence.Anchor; anchor != nil && b.rules >= chain.ProvenRules {
+		if parent = anchor.Header.Parent; anchor.Header.Height < first.Height {
+			parent = anchor.Header.Hash()
+		}
+	}
+	if !signedBoth(domain) && !signedBoth(first.DomainOn(domain, parent)) {
 		return nil
 	}
 	return &proof{

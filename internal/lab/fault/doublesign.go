@@ -58,15 +58,18 @@ func (d *Devnet) DoubleSign(ctx context.Context, validator string, ledger netvie
 		Validator: validator, Ledger: ledger.Name(), Height: anchor.Header.Height + 1,
 		ProviderHeight: anchor.Header.NextProviderHeight, Stake: member.Power,
 	}
-	vote := func() chain.Vote {
+	vote := func(parent chain.Hash) chain.Vote {
 		statement := chain.Statement{Kind: chain.KindPrepare, Position: chain.Position{Height: offence.Height}}
 		rand.Read(statement.Block[:])
-		return chain.SignVote(ledger.Domain(), keys[at], index, statement)
+		return chain.SignVote(statement.DomainOn(ledger.Domain(), parent), keys[at], index, statement)
 	}
-	offence.Evidence = &chain.Evidence{Ledger: ledger.Record.ID, First: vote(), Second: vote(), Anchor: &anchor.CertifiedHeader}
+	// A quick ledger's nodes count only the prepares that are bound to the parent, and other nodes only the plain ones.
+	parent := anchor.Header.Hash()
+	votes := []chain.Vote{vote(chain.Hash{}), vote(chain.Hash{}), vote(parent), vote(parent)}
+	offence.Evidence = &chain.Evidence{Ledger: ledger.Record.ID, First: votes[0], Second: votes[1], Anchor: &anchor.CertifiedHeader}
 
 	peers := peersOf(set, ledger, validator)
-	if offence.Peers, err = spread(ctx, ledger.Domain(), keys[at], peers, offence.Evidence); err == nil && offence.Peers == 0 {
+	if offence.Peers, err = spread(ctx, ledger.Domain(), keys[at], peers, votes); err == nil && offence.Peers == 0 {
 		return nil, fmt.Errorf("no peer of %s on %s took a link; heal the network, or restart its nodes", validator, ledger.Name())
 	}
 	return offence, err
@@ -96,7 +99,7 @@ func lastDuty(ctx context.Context, ledger *client.Ledger, validator string) (*cl
 }
 
 // spread sends both votes to each peer that takes a link, and returns how many did.
-func spread(ctx context.Context, domain chain.Domain, key chain.PrivateKey, peers []peer.Target, evidence *chain.Evidence) (int, error) {
+func spread(ctx context.Context, domain chain.Domain, key chain.PrivateKey, peers []peer.Target, votes []chain.Vote) (int, error) {
 	links := make(listener, len(peers))
 	mesh, err := linkTo(peers, domain, []chain.PrivateKey{key}, links)
 	if err != nil {
@@ -109,7 +112,7 @@ func spread(ctx context.Context, domain chain.Domain, key chain.PrivateKey, peer
 	for {
 		select {
 		case id := <-links:
-			for _, vote := range []chain.Vote{evidence.First, evidence.Second} {
+			for _, vote := range votes {
 				mesh.Send(id, wire.Encode(&wire.Message{Vote: &wire.Vote{Vote: vote}}))
 			}
 			if !reached[id] {

@@ -89,7 +89,7 @@ func (w *world) corrupt(v *validator) {
 func (c *chronicle) signAs(v *validator, statement chain.Statement) chain.Vote {
 	for _, key := range v.keys {
 		if index, seated := c.signersOf(statement.Height).ByKey(key.Public()); seated {
-			return chain.SignVote(c.genesis.Domain, key, index, statement)
+			return chain.SignVote(c.domainOf(statement), key, index, statement)
 		}
 	}
 	panic(v.name + " has no seat")

@@ -74,6 +74,9 @@ func (p *process) watch(m *wire.Message) {
 	if m.Proposal != nil && m.Proposal.Vote.Height > p.head+1 && m.Proposal.IsOutline() {
 		p.world.reach(blockAhead)
 	}
+	if m.EarlyVote != nil {
+		p.world.seeEarly(p.ledger, m.EarlyVote.Vote, m.EarlyVote.Parent)
+	}
 	for _, vote := range votesIn(m) {
 		p.world.see(p.ledger, vote)
 		p.noteBacked(vote.Statement)

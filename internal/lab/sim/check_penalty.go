@@ -136,7 +136,7 @@ func (p *evidenceCheck) judge(r report) error {
 		first, second, set := &evidence.First, &evidence.Second, r.scene.signersOf(evidence.First.Height)
 		offender := set.Members()[first.Signer].Name
 		if p.validatorNamed(offender).cheat == nil || first.Position != second.Position || first.Kind != second.Kind ||
-			first.Block == second.Block || errors.Join(first.Verify(r.scene.genesis.Domain, set), second.Verify(r.scene.genesis.Domain, set)) != nil {
+			first.Block == second.Block || errors.Join(first.Verify(r.scene.domainOf(first.Statement), set), second.Verify(r.scene.domainOf(first.Statement), set)) != nil {
 			return fmt.Errorf("it took false evidence against %s", offender)
 		}
 		p.stake.Convict(offender, provider.OffenceDoubleSign, r.scene.blocks[first.Height-1].Header.NextProviderHeight)

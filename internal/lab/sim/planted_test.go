@@ -80,7 +80,7 @@ var bugs = []bug{
 	{"further evidence is a duplicate", "internal/crosschain/provider/penalty/penalty.go", "return graver > 0 && proof.ProviderHeight", "return !r.Settled && proof.ProviderHeight"},
 	{"a raise forgets who has paid", "internal/crosschain/provider/stake/sweep.go", "\tif loss != stored {", "\tif false {"},
 	{"unbonding stake escapes", "internal/crosschain/provider/stake/charge.go", "until = l.Left", "continue"},
-	{"second vote not verified", "light/evidence.go", "{&c.evidence.First, &c.evidence.Second}", "{&c.evidence.First}"},
+	{"second vote not verified", "light/evidence.go", "return c.evidence.Second.Verify(domain, c.signers)", "return nil"},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
@@ -122,7 +122,7 @@ var quickBugs = []bug{
 	{"a turn may be dragged out", "internal/engine/follow/outline.go", "return block.IsQuick() &&", "return false &&"},
 	{"an outline's lies about time pass", "internal/engine/follow/outline.go", "h.Round.Block.Trace.Proposed", "block.Header.Time"},
 	{"a stale part is a forgery", "internal/engine/follow/follow.go", "spread.ErrUnsigned) &&", "spread.ErrUnsigned) && false &&"},
-	{"parts dealt ahead refer to the wrong past", "internal/engine/roundblock/block.go", "if !b.IsAhead() {", "if true {"},
+	{"parts dealt ahead refer to the wrong past", "internal/engine/roundblock/block.go", "if b.parent.Head.Gap() == 0 {", "if true {"},
 	{"helpers pass nothing on early", "internal/engine/ahead/ahead.go", "m.Shard != nil && m.Shard.PassOn &&", "false &&"},
 	{"attendance is the parent's", "internal/engine/verify/verify.go", "parent.Head.FullSigners()", "parent.Head.Signers"},
 	{"maturity counts quick blocks", "internal/crosschain/consumer/maturity.go", "b.Height-m.Height", "b.Number-m.Height"},
@@ -133,6 +133,20 @@ var quickBugs = []bug{
 func TestPlantedQuickBugsAreCaught(t *testing.T) {
 	plantFor(t, "QuickBlocks|QuickLedger|ItsTurn", quickBugs)
 }
+
+// Each of these breaks a rule of early votes. The signer stops the first three, and the node then says so.
+var earlyBugs = []bug{
+	{"an early commit", "internal/engine/voter/early.go", "v.early = chain.Vote{", "statement.Kind = chain.KindCommit; v.early = chain.Vote{"},
+	{"an early prepare in round 1", "internal/engine/voter/early.go", "v.early = chain.Vote{", "statement.Round = 1; v.early = chain.Vote{"},
+	{"an early prepare too far ahead", "internal/engine/voter/early.go", "v.early = chain.Vote{", "statement.Height += 2; v.early = chain.Vote{"},
+	{"a vote on a dead parent counts for locks and evidence", "chain/bound.go", "{domain.Network, parent}", "{domain.Network, Hash{}}"},
+	{"an early vote is forgotten", "internal/signer/rules.go", "append(slices.Clip(c.Early), EarlyVote{s, c.proof.Binding})", "slices.Clip(c.Early)"},
+	{"an early vote's block is forgotten", "internal/engine/voting/voted/early.go", "return place.journal.Append(codec.Encode(block))", "return nil"},
+	{"no Q8", "internal/engine/seat/seat.go", "return s.clearedAt == h.Number", "return true"},
+	{"Q8 a height short", "internal/engine/seat/seat.go", "ClearsHeight(h.Parent.Height,", "ClearsHeight(h.Number,"},
+}
+
+func TestPlantedEarlyBugsAreCaught(t *testing.T) { plantFor(t, "EarlyVote|DeadParent", earlyBugs) }
 
 func TestPlantedSlowdownsAreCaught(t *testing.T) { plantFor(t, "^TestFastPath", slowdowns) }
 
@@ -149,7 +163,7 @@ func TestPlantedUsurpationsAreCaught(t *testing.T) {
 
 // Planting takes minutes, so without this a change would learn late that it had left a bug behind.
 func TestEveryBugStillFitsTheSource(t *testing.T) {
-	for _, b := range slices.Concat(bugs, quickBugs, slowdowns, usurpations) {
+	for _, b := range slices.Concat(bugs, quickBugs, earlyBugs, slowdowns, usurpations) {
 		t.Run(b.name, func(t *testing.T) { b.overlay(t) })
 	}
 }

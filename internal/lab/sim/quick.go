@@ -16,6 +16,8 @@ import (
 const (
 	quickBlock = "quick block"
 	blockAhead = "block dealt ahead"
+	earlyVote  = "early vote"
+	deadParent = "early vote on a dead parent"
 	gapChanged = "change of the block gap"
 )
 
@@ -102,4 +104,27 @@ func (w *world) checkQuick(b *block) error {
 		return errors.New("it is a quick block, and changes more than transactions can")
 	}
 	return nil
+}
+
+// seeEarly counts an early prepare like any other vote, if its parent becomes final.
+func (w *world) seeEarly(c *chronicle, vote chain.Vote, parent chain.Hash) {
+	switch {
+	case c.height()+1 < vote.Height:
+		w.after(time.Second, func() { w.seeEarly(c, vote, parent) })
+	case c.blocks[vote.Height-1].hash() == parent:
+		w.reach(earlyVote)
+		w.see(c, vote)
+	case vote.Verify(c.domainOf(vote.Statement), c.signersOf(vote.Height)) == nil:
+		w.violate(promiseOneVote, "a %v at %v of %v on a dead parent counts under the final one", vote.Kind, vote.Position, c)
+	default:
+		w.reach(deadParent)
+	}
+}
+
+// domainOf returns the domain in which a statement counts.
+func (c *chronicle) domainOf(statement chain.Statement) chain.Domain {
+	if parent := statement.Height - 1; parent > 0 && parent <= c.height() && c.blocks[parent].gap > 0 {
+		return statement.DomainOn(c.genesis.Domain, c.blocks[parent].hash())
+	}
+	return c.genesis.Domain
 }

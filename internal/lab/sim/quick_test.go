@@ -43,7 +43,7 @@ func (s script) turns(c *chronicle, count uint64) {
 func TestEveryPromiseHoldsOnSeedsWithQuickBlocks(t *testing.T) {
 	t.Parallel()
 	reached := newCounts()
-	wanted := []string{quickBlock, blockAhead, gapChanged, "hand-over after a halt", "change of the set"}
+	wanted := []string{quickBlock, blockAhead, earlyVote, gapChanged, "hand-over after a halt", "change of the set"}
 	for seed := uint64(FirstQuickSeed); reached.Runs < 6 || slices.ContainsFunc(wanted, func(what string) bool { return reached.Reached[what] == 0 }); seed++ {
 		require.Less(t, reached.Runs, 40, "%v", reached.Reached)
 		if len(drawPlan(seed).gaps) > 0 {

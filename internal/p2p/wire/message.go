@@ -64,6 +64,15 @@ type Message struct {
 
 	// Skips has the form of a certificate, but holds skips of only over a third of the power.
 	Skips *chain.Certificate `codec:"added"`
+
+	EarlyVote *EarlyVote `codec:"added"`
+}
+
+// An EarlyVote is a prepare that counts only if Parent becomes final.
+type EarlyVote struct {
+	Vote      chain.Vote
+	Parent    chain.Hash
+	Subscribe bool
 }
 
 // Spare asks for no parts of new blocks for two seconds. The sender is so far behind that it fetches those blocks.

@@ -76,6 +76,7 @@ func samples() []*Message {
 		{Credit: &Credit{Height: 86, Bytes: 87}},
 		{Probe: &Probe{Number: 88, IsAnswer: true, Padding: []byte{89}}},
 		{Skips: &chain.Certificate{Statement: chain.Statement{Kind: chain.KindSkip, Position: position}, Signers: []byte{1}, Signatures: []chain.Signature{{90}}}},
+		{EarlyVote: &EarlyVote{Vote: chain.Vote{Statement: chain.Statement{Kind: chain.KindPrepare, Position: position}}, Parent: chain.Hash{91}, Subscribe: true}},
 	}
 }
 

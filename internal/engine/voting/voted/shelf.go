@@ -56,6 +56,7 @@ type memory struct {
 type Shelf struct {
 	memory memory
 	staged []staged
+	early  [2]earlyPlace
 
 	// These belong to the flush. written is the newest height in the journal, and compacted its size
 	// when it was last written anew.
@@ -87,8 +88,9 @@ func open(fs disk.FS, log *blockstore.Store, name string) (*Shelf, error) {
 		return nil, err
 	}
 	s := &Shelf{fs: fs, journal: journal, log: log}
-	if err := s.recall(name, records); err != nil {
-		return nil, errors.Join(err, journal.Close())
+	names, err := fs.List()
+	if err = errors.Join(err, s.recall(name, records), s.recallEarly(names)); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
@@ -186,4 +188,12 @@ func (s *Shelf) TakeFlush() (flush func() error) {
 }
 
 // Close closes the file.
-func (s *Shelf) Close() error { return s.journal.Close() }
+func (s *Shelf) Close() error {
+	err := s.journal.Close()
+	for _, place := range s.early {
+		if place.journal != nil {
+			err = errors.Join(err, place.journal.Close())
+		}
+	}
+	return err
+}

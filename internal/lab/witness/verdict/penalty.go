@@ -49,8 +49,11 @@ func (e *Evidence) offences(f *finding) map[string][]offence {
 				continue
 			}
 			domain, offender := chain.Domain{Network: b.Network, Ledger: proof.Ledger}, set[first.Signer]
-			if signedBy(offender.Key, voteDigest(domain, first.Statement), first.Signature[:]) &&
-				signedBy(offender.Key, voteDigest(domain, second.Statement), second.Signature[:]) {
+			signedBoth := func(domain chain.Domain) bool {
+				return signedBy(offender.Key, voteDigest(domain, first.Statement), first.Signature[:]) &&
+					signedBy(offender.Key, voteDigest(domain, second.Statement), second.Signature[:])
+			}
+			if signedBoth(domain) || first.Kind == chain.KindPrepare && proof.Anchor != nil && signedBoth(boundTo(&proof.Anchor.Header, first.Height)) {
 				f.saw("proofs of a double-sign")
 				proven[offender.Name] = append(proven[offender.Name], offence{b.Height, p})
 			}

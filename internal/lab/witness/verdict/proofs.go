@@ -26,6 +26,15 @@ func voteDigest(domain chain.Domain, statement chain.Statement) chain.Hash {
 	return labelled("vote", codec.Encode(&domain), codec.Encode(&statement))
 }
 
+// boundTo returns the domain of a quick ledger's prepares at a height, given the final header there or just before.
+func boundTo(anchor *chain.Header, height uint64) chain.Domain {
+	parent := anchor.Parent
+	if anchor.Height < height {
+		parent = anchor.Hash()
+	}
+	return chain.Domain{Network: labelled("bound", anchor.Network[:], parent[:]), Ledger: anchor.Ledger}
+}
+
 func isSigned(network chain.Hash, tx *chain.Tx) bool {
 	body := len(tx.Raw) - ed25519.SignatureSize
 	return signedBy(tx.Signer.Key, labelled("tx", network[:], tx.Raw[:body]), tx.Raw[body:])

@@ -1,0 +1,50 @@
+package signer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+)
+
+func TestABoundPrepareIsSignedOnceForEachParent(t *testing.T) {
+	b, _ := newBench(t)
+	b.commit(1)
+	onX, onY := Proof{Binding: plain(2, "x").Hash()}, Proof{Binding: plain(2, "y").Hash()}
+	first, second := say(chain.KindPrepare, plain(3, "a"), 0), say(chain.KindPrepare, plain(3, "b"), 0)
+	signature := b.meets(voteFor(onX, first)).Signatures[0]
+	require.True(t, keyOf(0).Public().Verify(first.Digest(first.DomainOn(domain, onX.Binding)), signature))
+	require.False(t, keyOf(0).Public().Verify(first.Digest(domain), signature))
+	require.Equal(t, at(1, 0), b.restart().Position)
+	b.refuses(Unsafe, voteFor(onX, second))
+	b.meets(voteFor(onY, second))
+	b.refuses(Unproven, voteFor(onX, say(chain.KindPrepare, plain(4, "a"), 0)))
+	b.refuses(Unproven, voteFor(onX, say(chain.KindPrepare, plain(3, "a"), 1)))
+	b.refuses(Unproven, voteFor(onX, say(chain.KindCommit, plain(3, "a"), 0)))
+
+	b.meets(&Request{Follow: new(after(2))})
+	b.restart()
+	b.refuses(Unsafe, voteFor(onX, second))
+}
+
+func TestABoundCertificateIsALockOnlyOnTheFinalParent(t *testing.T) {
+	b, _ := newBench(t)
+	b.commit(1)
+	header := plain(2, "a")
+	commitOn := func(parent string, proof Proof) *Request {
+		prepare, votes := say(chain.KindPrepare, header, 0), []chain.Vote{}
+		proof.Binding = plain(1, parent).Hash()
+		for seat := range 3 {
+			votes = append(votes, chain.SignVote(prepare.DomainOn(domain, proof.Binding), keyOf(seat), seat, prepare))
+		}
+		proof.Lock, proof.Locked = new(chain.NewCertificate(founders, votes)), header
+		return voteFor(proof, say(chain.KindCommit, header, 0))
+	}
+	b.refuses(Unproven, commitOn("x", Proof{}))
+	b.refuses(Malformed, commitOn("y", after(1)))
+	unbound := commitOn("y", Proof{})
+	unbound.Vote.Proof.Binding = chain.Hash{}
+	b.refuses(Malformed, unbound)
+	b.meets(commitOn("x", after(1)))
+}
