@@ -18,8 +18,9 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [waiting-for-attendance](waiting-for-attendance.md) | Some leaders wait for a slow validator's commit, so that it is not banned |
 | [wrong-clocks](wrong-clocks.md) | A node calls its clock wrong only on the word of over a third of the power |
 | [short-blocks](short-blocks.md) | What shortened the waits at intervals under a second, and what failed to |
-| [quick-blocks](quick-blocks.md) | The rules for building on undecided blocks. They are modelled, and not built |
-| [turns](turns.md) | Quick blocks as built: a leader keeps its second and sends blocks ahead, but nobody votes early |
+| [quick-blocks](quick-blocks.md) | The rules for building on undecided blocks. Their model, before the code |
+| [turns](turns.md) | A leader keeps its second and sends blocks ahead |
+| [early-votes](early-votes.md) | Preparing one block early, and what that gains by itself |
 
 ### The signer, and lost disks
 

@@ -1,6 +1,6 @@
 # Quick blocks: the rules, before the code
 
-**[Turns](turns.md) have since been built, and early votes have not.** This entry settles a design, and [the Spin model](../internal/consensus/model/README.md#quick-blocks) checks its safety. Rules C, R and S are [today's](../docs/consensus.md).
+**[Turns](turns.md) and [early votes](early-votes.md) have since been built.** This entry settles a design, and [the Spin model](../internal/consensus/model/README.md#quick-blocks) checks its safety. Rules C, R and S are [today's](../docs/consensus.md).
 
 ## The problem
 

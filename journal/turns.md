@@ -1,5 +1,7 @@
 # Turns: quick blocks without early votes
 
+[Early votes](early-votes.md) have since been built.
+
 [The manual](../docs/quick-blocks.md) says how quick blocks work. [An earlier entry](quick-blocks.md) designed them in two steps, turns and then early votes. This one says why only the first was built, and what took the place of the second.
 
 **The wait is halved, but the goal is missed on real processes.** Only the simulator meets its p99.
