@@ -31,8 +31,13 @@ func (r *Recovery) TellIdle(h *height.Height, p *peerset.Peer) {
 	}
 	at, signed := r.Seat.Position(h), r.Seat.Signed()
 	isLocked := signed.Lock != nil && signed.Lock.Height == at.Height
+	votes := signed.SignedAt(at)
+	if at.Height == h.Number {
+		// An early vote on a dead parent is void.
+		votes = signed.SignedOn(at, h.Parent.Binding())
+	}
 	// Release 0.3 counts an Idle from an earlier round than its own, which is safe only if no round had a vote for a block.
-	hasVoted := len(signed.SignedAt(at)) > 0 || p.Rules == chain.StrictRules && signed.HasVoted(at.Height)
+	hasVoted := len(votes) > 0 || p.Rules == chain.StrictRules && signed.HasVoted(at.Height)
 	// A standby has no votes to forget at this height. It needs to know only that no block is final there.
 	isStandby := at.Height == h.Number && !consensus.Seats(h.Set, p.Keys)
 	if !isLocked && (isStandby || !hasVoted) {

@@ -21,6 +21,10 @@ func (v *Voter) EarlyParent(h *height.Height, leader int) *ledger.Head {
 		v.early.Height > h.Number || !v.Seat.Pen.Reaches(h.Number+1) || !v.Seat.TakesPart(h) || !v.Seat.MaySign(h) {
 		return nil
 	}
+	// Only one is remembered, so the last must have left.
+	if v.Seat.Pen.IsUnderWay(v.early.Statement) {
+		return nil
+	}
 	// The child's parts are checked, and its votes addressed, with the set of h.
 	parent, set := result.Head(), h.Set.Hash()
 	if parent.Binding() == (chain.Hash{}) || parent.NextSigners.Hash() != set || h.Parent.FullSigners() == nil || h.Parent.FullSigners().Hash() != set ||
@@ -49,9 +53,6 @@ func (v *Voter) PrepareEarly(h *height.Height, parent *ledger.Head, child *round
 	}
 	v.early = chain.Vote{Statement: statement}
 	v.Seat.Pen.SignEarly(statement, h.Set, result.Block, func(vote chain.Vote) {
-		if v.early.Statement != statement {
-			return
-		}
 		way := voting.NewRoute(v.Peers, v.Pace, rules.Leader())
 		way.Use(child.Outline().Collectors, v.Uptime())
 		for _, letter := range way.Cast(vote, v.Uptime()) {

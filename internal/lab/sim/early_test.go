@@ -147,3 +147,37 @@ func TestAQuickLedgersEarlyVoteAndItsBlockOutlastAPowerCut(t *testing.T) {
 	stop()
 	s.recovers()
 }
+
+// Its peers finish the parent meanwhile, so the validator may be ready for the next early vote before this one is back.
+func TestAnEarlyVoteThatIsSlowToFlushStillLeaves(t *testing.T) {
+	t.Parallel()
+	s, c, stop := newBusyScript(t, earlyPlan(0))
+	n, sent := c.nodes[0], map[uint64]bool{}
+	s.mesh.sieves.add(func(from, _ *node, m *wire.Message) bool {
+		if from == n && m.EarlyVote != nil {
+			sent[m.EarlyVote.Vote.Height] = true
+		} else if from == n && castsVote(m, chain.KindPrepare) {
+			sent[m.Vote.Vote.Height] = true
+		}
+		return false
+	})
+	s.turns(c, 1)
+	early := map[uint64]bool{}
+	s.every(time.Millisecond, func() {
+		if n.flushTakes = 0; s.chance(0.05) {
+			n.flushTakes = 250 * time.Millisecond
+		}
+		for _, vote := range n.process.signer.Status().Early {
+			if vote.Height > n.process.head+1 {
+				early[vote.Height] = true
+			}
+		}
+	})
+	s.turns(c, 40)
+	stop()
+	s.recovers()
+	require.NotEmpty(t, early)
+	for height := range early {
+		require.True(t, sent[height], "the prepare of height %d was signed and never sent", height)
+	}
+}

@@ -2,6 +2,7 @@ package voted
 
 import (
 	"fmt"
+	"slices"
 
 	"harbor/chain"
 	"harbor/codec"
@@ -18,23 +19,26 @@ type earlyPlace struct {
 
 func earlyName(place uint64) string { return fmt.Sprint(FileName, ".early", place) }
 
-func (s *Shelf) recallEarly(names []string) error {
-	for _, name := range names {
-		for place := range uint64(len(s.early)) {
-			if name != earlyName(place) {
-				continue
-			}
-			journal, raws, err := disk.OpenJournal(s.fs, name)
-			if s.early[place].journal = journal; err == nil && len(raws) > 0 {
-				s.early[place].block = new(chain.Block)
-				err = codec.DecodeInto(raws[len(raws)-1], s.early[place].block)
-			}
-			if err != nil {
-				return err
-			}
+func (s *Shelf) recallEarly() error {
+	names, err := s.fs.List()
+	for number := range s.early {
+		if name := earlyName(uint64(number)); err == nil && slices.Contains(names, name) {
+			err = s.recallPlace(&s.early[number], name)
 		}
 	}
-	return nil
+	return err
+}
+
+func (s *Shelf) recallPlace(place *earlyPlace, name string) error {
+	journal, raws, err := s.openJournal(name)
+	if place.journal = journal; err == nil && len(raws) == 0 {
+		raws, err = s.journalsAside(name)
+	}
+	if err != nil || len(raws) == 0 {
+		return err
+	}
+	place.block = new(chain.Block)
+	return codec.DecodeInto(raws[len(raws)-1], place.block)
 }
 
 // StageEarly returns the work of storing a block whose parent is undecided.

@@ -93,22 +93,14 @@ func (s *Shelf) readLog() (noted []record, _ error) {
 
 // readAside returns what can be read of the files that were set aside for a bad sector.
 func (s *Shelf) readAside() (records []record, _ error) {
-	salvage, candidates := s.log.Salvage()
-	files, err := salvage.Files()
+	raws, err := s.journalsAside(FileName)
 	if err != nil {
 		return nil, err
-	}
-	var raws [][]byte
-	for _, aside := range slices.DeleteFunc(files, func(aside disk.Aside) bool { return aside.Was != FileName }) {
-		read, err := aside.Journal()
-		if err != nil {
-			return nil, err
-		}
-		raws = append(raws, read...)
 	}
 	if records, err = decodeRecords(raws); err != nil {
 		return nil, fmt.Errorf("a file that was set aside %w", err)
 	}
+	_, candidates := s.log.Salvage()
 	for _, candidate := range candidates {
 		ofCandidate, err := decodeNote(candidate.Block, candidate.Note)
 		if err != nil {
@@ -117,6 +109,23 @@ func (s *Shelf) readAside() (records []record, _ error) {
 		records = append(records, ofCandidate...)
 	}
 	return records, nil
+}
+
+// journalsAside returns what can be read of the journals that had a name.
+func (s *Shelf) journalsAside(name string) (raws [][]byte, _ error) {
+	salvage, _ := s.log.Salvage()
+	files, err := salvage.Files()
+	if err != nil {
+		return nil, err
+	}
+	for _, aside := range slices.DeleteFunc(files, func(aside disk.Aside) bool { return aside.Was != name }) {
+		read, err := aside.Journal()
+		if err != nil {
+			return nil, err
+		}
+		raws = append(raws, read...)
+	}
+	return raws, nil
 }
 
 func decodeNote(block *chain.Block, note []byte) (noted []record, _ error) {

@@ -78,21 +78,29 @@ type staged struct {
 func Open(fs disk.FS, log *blockstore.Store) (*Shelf, error) { return open(fs, log, FileName) }
 
 func open(fs disk.FS, log *blockstore.Store, name string) (*Shelf, error) {
-	journal, records, err := disk.OpenJournal(fs, name)
-	if salvage, _ := log.Salvage(); err != nil {
-		if err = salvage.SetAside(name, err); err == nil {
-			journal, records, err = disk.OpenJournal(fs, name)
-		}
-	}
+	s := &Shelf{fs: fs, log: log}
+	journal, records, err := s.openJournal(name)
 	if err != nil {
 		return nil, err
 	}
-	s := &Shelf{fs: fs, journal: journal, log: log}
-	names, err := fs.List()
-	if err = errors.Join(err, s.recall(name, records), s.recallEarly(names)); err != nil {
+	s.journal = journal
+	if err := errors.Join(s.recall(name, records), s.recallEarly()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
+}
+
+// openJournal starts a new file in place of one that has a bad sector.
+func (s *Shelf) openJournal(name string) (*disk.Journal, [][]byte, error) {
+	journal, records, err := disk.OpenJournal(s.fs, name)
+	if err == nil {
+		return journal, records, nil
+	}
+	salvage, _ := s.log.Salvage()
+	if err := salvage.SetAside(name, err); err != nil {
+		return nil, nil, err
+	}
+	return disk.OpenJournal(s.fs, name)
 }
 
 func (m *memory) add(r *record) {
