@@ -48,3 +48,17 @@ func TestABoundCertificateIsALockOnlyOnTheFinalParent(t *testing.T) {
 	b.refuses(Malformed, unbound)
 	b.meets(commitOn("x", after(1)))
 }
+
+// A signer cannot see whether a height's prepares are bound, so it gives one of each sort.
+func TestAPlainPrepareIsNoWayToASecondBoundOne(t *testing.T) {
+	b, _ := newBench(t)
+	b.commit(1)
+	b.meets(&Request{Follow: new(after(1))})
+	bound := Proof{Binding: plain(1, "x").Hash()}
+	first, second := say(chain.KindPrepare, plain(2, "a"), 0), say(chain.KindPrepare, plain(2, "b"), 0)
+	b.meets(voteFor(bound, first))
+	b.meets(voteFor(Proof{}, second))
+	b.refuses(Unsafe, voteFor(bound, second))
+	b.refuses(Unsafe, voteFor(Proof{}, first))
+	b.meets(voteFor(bound, first))
+}

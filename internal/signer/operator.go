@@ -99,7 +99,7 @@ func Import(folder disk.FS, past *Memory) error {
 		for _, statement := range past.Statements {
 			ofItsKind := func(signed chain.Statement) bool { return signed.Kind == statement.Kind }
 			if statement.Position == s.Position && !slices.ContainsFunc(s.Statements, ofItsKind) {
-				s.Add(statement)
+				s.Add(statement, chain.Hash{})
 			}
 		}
 		s.Voted = s.Voted || past.HasVoted(s.Position.Height)

@@ -128,7 +128,7 @@ type Memory struct {
 	Lock *chain.Certificate
 	// Voted means that it has proposed, prepared or committed a block at that height, in any round.
 	Voted bool
-	// Early are the votes that it has signed above that height.
+	// Early are the votes that it has signed above that height, and the bound prepares of round 0 there.
 	Early []EarlyVote `max:"64"`
 	// Closed is the newest block at which it has closed the ledger. It is zero if an older release may have closed it, at an unknown block.
 	Closed *light.Link
@@ -140,7 +140,7 @@ type Memory struct {
 	Trusted light.Link
 }
 
-// An EarlyVote is a proposal or prepare in round 0 of a height that the signer has no proof of yet.
+// An EarlyVote is a proposal or prepare in round 0, which may have been signed before its height was proven.
 type EarlyVote struct {
 	chain.Statement
 	// Parent is zero for a vote whose digest names no parent, which is then the only one of its kind and height.

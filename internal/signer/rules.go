@@ -61,21 +61,12 @@ func (c *change) add(s chain.Statement) error {
 			return refuse(Unsafe, "another %v is already signed at %v", s.Kind, s.Position)
 		}
 	}
-	if s.Kind == chain.KindPrepare && s.Round == 0 && c.proof.Binding != (chain.Hash{}) {
-		if len(c.Early) >= mostEarlyVotes {
-			return refuse(Unsafe, "it has signed too many early votes")
-		}
-		if c.Early = append(slices.Clip(c.Early), EarlyVote{s, c.proof.Binding}); s.Position != c.Position {
-			return nil
-		}
-		c.Voted = true
-		return c.checkLock(s)
+	if filedUnder(s, c.proof.Binding) != (chain.Hash{}) && len(c.Early) >= mostEarlyVotes {
+		return refuse(Unsafe, "it has signed too many early votes")
 	}
-	if s.Position != c.Position {
-		c.Early = append(slices.Clip(c.Early), EarlyVote{Statement: s})
+	if c.Add(s, c.proof.Binding); s.Position != c.Position {
 		return nil
 	}
-	c.Add(s)
 	return c.checkLock(s)
 }
 
@@ -141,10 +132,25 @@ func (m *Memory) Enter(at chain.Position, opening *chain.Certificate) {
 	m.Early = slices.DeleteFunc(slices.Clone(m.Early), func(v EarlyVote) bool { return v.Before(at) || v.Position == at && v.Parent == chain.Hash{} })
 }
 
-// Add remembers a statement at Position.
-func (m *Memory) Add(s chain.Statement) {
-	if !slices.Contains(m.Statements, s) {
-		m.Statements, m.Voted = append(slices.Clip(m.Statements), s), m.Voted || s.Kind != chain.KindSkip
+// filedUnder returns the parent that is remembered with a statement, at a height whose prepares are bound to one. Only
+// round 0 can have a prepare for each parent, and a plain one beside those.
+func filedUnder(s chain.Statement, binding chain.Hash) (parent chain.Hash) {
+	if s.Kind == chain.KindPrepare && s.Round == 0 {
+		parent = binding
+	}
+	return parent
+}
+
+// Add remembers a statement that is not before Position. binding is as in a Proof.
+func (m *Memory) Add(s chain.Statement, binding chain.Hash) {
+	if slices.Contains(m.SignedOn(s.Position, binding), s) {
+		return
+	}
+	m.Voted = m.Voted || s.Position == m.Position && s.Kind != chain.KindSkip
+	if parent := filedUnder(s, binding); s.Position != m.Position || parent != (chain.Hash{}) {
+		m.Early = append(slices.Clip(m.Early), EarlyVote{s, parent})
+	} else {
+		m.Statements = append(slices.Clip(m.Statements), s)
 	}
 }
 
@@ -155,20 +161,22 @@ func (m *Memory) HasVoted(height uint64) bool {
 
 // SignedAt returns what is remembered of a position, early votes included.
 func (m *Memory) SignedAt(at chain.Position) []chain.Statement {
-	return m.signed(at, func(chain.Hash) bool { return true })
+	return m.signed(at, func(EarlyVote) bool { return true })
 }
 
-// SignedOn is SignedAt without the votes that are bound to another parent.
+// SignedOn is SignedAt with only the votes that count if the height's prepares are bound to a parent, or are plain if that is zero.
 func (m *Memory) SignedOn(at chain.Position, parent chain.Hash) []chain.Statement {
-	return m.signed(at, func(bound chain.Hash) bool { return bound == parent || bound == chain.Hash{} })
+	return m.signed(at, func(v EarlyVote) bool { return v.Parent == filedUnder(v.Statement, parent) })
 }
 
-func (m *Memory) signed(at chain.Position, counts func(parent chain.Hash) bool) (signed []chain.Statement) {
-	if at == m.Position {
-		signed = slices.Clip(m.Statements)
+func (m *Memory) signed(at chain.Position, counts func(EarlyVote) bool) (signed []chain.Statement) {
+	for _, s := range m.Statements {
+		if at == m.Position && counts(EarlyVote{Statement: s}) {
+			signed = append(signed, s)
+		}
 	}
 	for _, early := range m.Early {
-		if early.Position == at && counts(early.Parent) {
+		if early.Position == at && counts(early) {
 			signed = append(signed, early.Statement)
 		}
 	}

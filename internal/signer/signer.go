@@ -4,6 +4,7 @@
 //	S1  It signs one statement of each kind at a position, and only after its record of that is flushed.
 //	S2  It signs only at its position, which moves only forward, and only on a certificate. The exception is an
 //	    early vote: a proposal or prepare in round 0 of the next height, which leaves position and lock as they are.
+//	    A prepare that is bound to its parent may be one height further, and in round 0 S1 holds for each parent.
 //	S3  Its lock changes only for a certificate of a higher round. It proposes and prepares no other block than its
 //	    lock's, and commits only on a certificate of the same round and block.
 //	S4  It checks a certificate against a set that it has traced from its own checkpoint.

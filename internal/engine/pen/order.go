@@ -65,7 +65,7 @@ func (p *Pen) Reaches(height uint64) bool { return height <= p.stored.Position.H
 
 // SignEarly is Sign for a prepare of the next height, whose parent is undecided.
 func (p *Pen) SignEarly(statement chain.Statement, set *chain.Set, block *chain.Block, then func(chain.Vote)) {
-	p.promised.Early = append(slices.Clip(p.promised.Early), signer.EarlyVote{Statement: statement, Parent: block.Header.Parent})
+	p.promised.Add(statement, block.Header.Parent)
 	p.orders = append(p.orders, &order{
 		kind: vote, key: set.Members()[p.Seat(set)].Key, ballots: []ballot{{statement, then}}, flush: p.config.Shelf.StageEarly(block),
 		grounds: Grounds{Position: statement.Position, Set: set, Binding: block.Header.Parent},
@@ -78,7 +78,7 @@ func (p *Pen) Adopt(height uint64, parent chain.Hash) { p.config.Shelf.Adopt(hei
 func (p *Pen) promise(statement chain.Statement, grounds Grounds) {
 	m := &p.promised
 	m.Enter(statement.Position, grounds.Opening)
-	m.Add(statement)
+	m.Add(statement, grounds.Binding)
 	if lock := grounds.Lock; lock != nil && (m.Lock == nil || lock.Round > m.Lock.Round) {
 		m.Lock = lock
 	}

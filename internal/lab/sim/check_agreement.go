@@ -13,6 +13,8 @@ import (
 type ballots struct {
 	bySeat      map[seat]chain.Hash
 	byStatement map[chain.Statement][]chain.Vote
+	// astray are the prepares that are plain where they should be bound, or the reverse. No node counts them, but two convict.
+	astray map[seat]chain.Hash
 	// decided holds each block for which the cheats could make a commit certificate, if they chose.
 	decided map[uint64]chain.Hash
 }
@@ -25,7 +27,7 @@ type seat struct {
 }
 
 func newBallots() ballots {
-	return ballots{map[seat]chain.Hash{}, map[chain.Statement][]chain.Vote{}, map[uint64]chain.Hash{}}
+	return ballots{map[seat]chain.Hash{}, map[chain.Statement][]chain.Vote{}, map[seat]chain.Hash{}, map[uint64]chain.Hash{}}
 }
 
 // votesIn and certificateIn are all that the simulator knows of how votes travel.

@@ -140,7 +140,7 @@ var earlyBugs = []bug{
 	{"an early prepare in round 1", "internal/engine/voter/early.go", "v.early = chain.Vote{", "statement.Round = 1; v.early = chain.Vote{"},
 	{"an early prepare too far ahead", "internal/engine/voter/early.go", "v.early = chain.Vote{", "statement.Height += 2; v.early = chain.Vote{"},
 	{"a vote on a dead parent counts for locks and evidence", "chain/bound.go", "{domain.Network, parent}", "{domain.Network, Hash{}}"},
-	{"an early vote is forgotten", "internal/signer/rules.go", "append(slices.Clip(c.Early), EarlyVote{s, c.proof.Binding})", "slices.Clip(c.Early)"},
+	{"an early vote is forgotten", "internal/signer/rules.go", "if c.Add(s, c.proof.Binding); s.Position != c.Position {", "if s.Position != c.Position {"},
 	{"an early vote's block is forgotten", "internal/engine/voting/voted/early.go", "return place.journal.Append(codec.Encode(block))", "return nil"},
 	{"no Q8", "internal/engine/seat/seat.go", "return s.clearedAt == h.Number", "return true"},
 	{"Q8 a height short", "internal/engine/seat/seat.go", "ClearsHeight(h.Parent.Height,", "ClearsHeight(h.Number,"},

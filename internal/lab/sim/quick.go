@@ -121,6 +121,19 @@ func (w *world) seeEarly(c *chronicle, vote chain.Vote, parent chain.Hash) {
 	}
 }
 
+// seeIn is see for a vote that a hostile node may have had signed in the wrong domain.
+func (w *world) seeIn(c *chronicle, domain chain.Domain, vote chain.Vote) {
+	place := seat{vote.Position, vote.Kind, vote.Signer}
+	switch earlier, voted := c.ballots.astray[place]; {
+	case domain == c.domainOf(vote.Statement):
+		w.see(c, vote)
+	case voted && earlier != vote.Block:
+		w.violate(promiseOneVote, "a hostile node has had two prepares signed in one domain at %v of %v", vote.Position, c)
+	default:
+		c.ballots.astray[place] = vote.Block
+	}
+}
+
 // domainOf returns the domain in which a statement counts.
 func (c *chronicle) domainOf(statement chain.Statement) chain.Domain {
 	if parent := statement.Height - 1; parent > 0 && parent <= c.height() && c.blocks[parent].gap > 0 {

@@ -121,6 +121,9 @@ func (n *node) demand(session *signer.Signer) {
 		proof = forgedProof(c.genesis.Domain, at)
 		statement.Block = proof.Lock.Block
 	}
+	if len(w.plan.gaps) > 0 && at.Height > 1 {
+		proof.Binding = pick(w.rng, chain.Hash{}, c.blocks[min(at.Height-1, c.height())].hash())
+	}
 	reply, err := signer.Ask(session, &signer.Request{Vote: &signer.Vote{Key: set.Members()[self].Key, Statements: []chain.Statement{statement}, Proof: proof}})
 	switch lock := memory.Lock; {
 	case err != nil:
@@ -128,7 +131,7 @@ func (n *node) demand(session *signer.Signer) {
 		w.violate(promiseGrounds, "the signer of %v gave a hostile node a %v at %v, without a certificate or against its lock", n, statement.Kind, at)
 	case at.Height <= c.height()+1:
 		w.reach("vote for a hostile node")
-		w.see(c, chain.Vote{Statement: statement, Signer: uint16(self), Signature: reply.Signatures[0]})
+		w.seeIn(c, statement.DomainOn(c.genesis.Domain, proof.Binding), chain.Vote{Statement: statement, Signer: uint16(self), Signature: reply.Signatures[0]})
 	}
 }
 
