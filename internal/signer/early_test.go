@@ -33,12 +33,8 @@ func TestABoundCertificateIsALockOnlyOnTheFinalParent(t *testing.T) {
 	b.commit(1)
 	header := plain(2, "a")
 	commitOn := func(parent string, proof Proof) *Request {
-		prepare, votes := say(chain.KindPrepare, header, 0), []chain.Vote{}
 		proof.Binding = plain(1, parent).Hash()
-		for seat := range 3 {
-			votes = append(votes, chain.SignVote(prepare.DomainOn(domain, proof.Binding), keyOf(seat), seat, prepare))
-		}
-		proof.Lock, proof.Locked = new(chain.NewCertificate(founders, votes)), header
+		proof.Lock, proof.Locked = certifyOn(proof.Binding, founders, say(chain.KindPrepare, header, 0)), header
 		return voteFor(proof, say(chain.KindCommit, header, 0))
 	}
 	b.refuses(Unproven, commitOn("x", Proof{}))
@@ -61,4 +57,19 @@ func TestAPlainPrepareIsNoWayToASecondBoundOne(t *testing.T) {
 	b.refuses(Unsafe, voteFor(bound, second))
 	b.refuses(Unsafe, voteFor(Proof{}, first))
 	b.meets(voteFor(bound, first))
+}
+
+// Its trust has moved on to the heirs, who cannot vouch for the parent a second time.
+func TestARestartAfterAHandOverKeepsTheFinalParent(t *testing.T) {
+	b, _ := newBench(t)
+	heirs := setOf(0, 4, 5, 6)
+	parent := block(1, "x", founders, heirs)
+	proof := final(parent, founders, heirs)
+	b.meets(&Request{Follow: &proof})
+	b.restart()
+
+	header := block(2, "a", heirs, heirs)
+	proof.Binding, proof.Locked = parent.Hash(), header
+	proof.Lock = certifyOn(proof.Binding, heirs, say(chain.KindPrepare, header, 0))
+	b.meets(voteFor(proof, say(chain.KindCommit, header, 0)))
 }

@@ -58,9 +58,13 @@ func skip(height uint64, round uint32) chain.Statement {
 }
 
 func certify(set *chain.Set, statement chain.Statement) *chain.Certificate {
+	return certifyOn(chain.Hash{}, set, statement)
+}
+
+func certifyOn(parent chain.Hash, set *chain.Set, statement chain.Statement) *chain.Certificate {
 	var votes []chain.Vote
 	for seat, member := range set.Members()[:2*set.Len()/3+1] {
-		votes = append(votes, chain.SignVote(domain, keyOf(int(member.Operator[0])), seat, statement))
+		votes = append(votes, chain.SignVote(statement.DomainOn(domain, parent), keyOf(int(member.Operator[0])), seat, statement))
 	}
 	return new(chain.NewCertificate(set, votes))
 }

@@ -122,6 +122,8 @@ type Memory struct {
 	// Position is proven, and never moves back. Statements are those signed there.
 	Position   chain.Position
 	Statements []chain.Statement `max:"4"`
+	// Parent is the final block below that height, if the signer has been shown it.
+	Parent chain.Hash
 	// Opening is the skip or commit certificate that led to Position, unless Lock did.
 	Opening *chain.Certificate
 	// Lock is the prepare or commit certificate of the highest round that it has been shown at that height.

@@ -125,7 +125,7 @@ func (m *Memory) Enter(at chain.Position, opening *chain.Certificate) {
 		return
 	}
 	if at.Height > m.Position.Height {
-		m.Lock, m.Voted = nil, m.HasVoted(at.Height)
+		m.Lock, m.Voted, m.Parent = nil, m.HasVoted(at.Height), chain.Hash{}
 	}
 	adopted := m.SignedOn(at, chain.Hash{})
 	m.Position, m.Opening, m.Statements = at, opening, adopted

@@ -45,8 +45,6 @@ type state struct {
 	Status
 	trust trust
 	keys  keyring
-	// final is the newest block whose certificate it has checked since it was opened.
-	final light.Link
 }
 
 var errClosed = errors.New("the signer has been closed")

@@ -58,14 +58,8 @@ func (c *change) knowsSetOf(height uint64) bool { return c.trust.height == heigh
 
 // verify is S4, for a certificate that is not below the signer's height.
 func (c *change) verify(certificate *chain.Certificate) error {
-	// A bound certificate may rest on a parent that never becomes final, and so proves nothing by itself.
-	if parent := (light.Link{Height: certificate.Height - 1, Hash: c.proof.Binding}); certificate.Kind == chain.KindPrepare && parent.Hash != (chain.Hash{}) && c.final != parent {
-		if err := c.followTo(certificate.Height); err != nil {
-			return err
-		}
-		if c.final != parent {
-			return refuse(Malformed, "the lock is bound to another block than the final one")
-		}
+	if err := c.checkBinding(certificate); err != nil {
+		return err
 	}
 	if !c.knowsSetOf(certificate.Height) {
 		if locked := c.proof.Locked; locked != nil && certificate.Block == locked.Hash() {
@@ -82,6 +76,18 @@ func (c *change) verify(certificate *chain.Certificate) error {
 		}
 	}
 	return c.checkSignatures(certificate, c.trust.set)
+}
+
+// checkBinding comes first, since a bound certificate may rest on a parent that never becomes final, and then proves nothing.
+func (c *change) checkBinding(certificate *chain.Certificate) error {
+	isOnFinal := func() bool { return c.Position.Height == certificate.Height && c.Parent == c.proof.Binding }
+	if certificate.Kind != chain.KindPrepare || c.proof.Binding == (chain.Hash{}) || isOnFinal() {
+		return nil
+	}
+	if err := c.followTo(certificate.Height); err != nil || isOnFinal() {
+		return err
+	}
+	return refuse(Malformed, "the lock is bound to another block than the final one")
 }
 
 func (c *change) followTo(height uint64) error {
@@ -112,8 +118,9 @@ func (c *change) follow() error {
 		return err
 	}
 	c.trust = trust{header.Height + 1, header.NextProviderHeight, next, true}
-	c.final = light.LinkOf(header)
-	c.Enter(chain.Position{Height: header.Height + 1}, &parent.Certificate)
+	if c.Enter(chain.Position{Height: header.Height + 1}, &parent.Certificate); c.Position.Height == header.Height+1 {
+		c.Parent = header.Hash()
+	}
 	return nil
 }
 
