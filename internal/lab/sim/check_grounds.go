@@ -52,7 +52,10 @@ func (n *node) checkGrounds() {
 		w.reach("restart with a candidate in the log")
 	}
 	memory := must(n.openSigner(n.recordDisk().Clone())).Status().Memory
-	kept := must(voted.Open(folder, log)).Blocks(b.newest.Height)
+	shelf := must(voted.Open(folder, log))
+	// A node does the same as it enters the height.
+	shelf.Adopt(b.newest.Height, n.ledger.blocks[b.newest.Height-1].hash())
+	kept := shelf.Blocks(b.newest.Height)
 	if !b.newest.Before(memory.Position) && !slices.Contains(memory.SignedAt(b.newest.Position), b.newest) {
 		w.violate(promiseGrounds, "%v voted for %v at %v, but its record lacks that vote", n, b.newest.Block, b.newest.Position)
 		return
