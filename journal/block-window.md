@@ -82,3 +82,16 @@ A backlog's batch of checks also held up the fresh forwards behind it, until the
 
 With 30% of the clocks 0.7 s behind, their blocks came late and were skipped: 1,719 ms in the simulator and 1,927 on machines. Blocks are now due and stamped by the median of the validators' clocks, and the same
 fault gives 1,294 and 1,295, which is calm. A node still judges stamps by its own clock, since safety rests on that.
+
+## The other rules in release 0.4.0
+
+[A later entry](draining-a-queue.md) has those for a late leader, a failed round and a noisy uplink, and widens the door after a lost turn.
+
+| Rule | Why a minority cannot bend it |
+| --- | --- |
+| **The offer.** A validator offers the lesser of two rates: two thirds of what its share of its cores would check and run, and 55% of its uplink. It keeps both figures while the ledger is idle | It times its own work. The next row covers the uplink |
+| **The window.** A block holds four fifths of what exactly a quorum has offered, and no more than its leader has. It may always hold 32 KiB. An offer that is four blocks old counts as the leader's own | The amount lies between two honest offers. To ask for more than a quorum would give a minority a veto |
+| **Slow blocks grow.** If blocks usually take longer than the interval, the window grows, up to three times. Smaller blocks would only pay for their votes more often | The usual time is the median of seven blocks, and can only make the window larger |
+| **Credit.** Each entry node may send every leader its **share** unasked. The shares add up to three quarters of a block. For more it needs credit, which a leader grants until the block is full, first to those who have lately had least | Credit that has brought no valid transactions after 400 ms is given again, to those who have brought some |
+| **Fresh transactions go first.** A **backlog** is what its client has waited 2 s for, or what a pool has held through 5 s without a block. It may fill three quarters of the window, or less where ledgers share a core. It always gets one byte for every eight fresh ones. Half of what a node forwards is its oldest, and senders share the other half evenly | Calling a transaction old only sets it back. Calling it fresh wins only room within that entry node's share |
+| **The door.** An entry node holds about two blocks' worth of what blocks take from it, and of the room that leaders report as spare. It refuses the rest before checking signatures, and also what might expire in its queue | A leader that takes nothing and reports no room is not believed, and a node's share fades only by a quarter with each block |
