@@ -105,3 +105,8 @@ The hosts call the proctor four times a second, on the UDP port `--base-port`. S
 wait for each other, and measure their clocks against its clock. The report corrects traces by that, and says how far
 the clocks were off. It cannot correct the nodes themselves, so use NTP or `--set-clock`. The calls are
 not authenticated, and anyone who knows `--seed` holds every key, so use a private network.
+
+## The same two questions, for the release
+
+Since that run, a returning node [fetches no needless snapshot, and a leader deals lost shards again](a-regions-failure.md), and quick ledgers have early votes. The simulator says that the first two bring every phase under 2 s,
+but it was wrong about the last mend. Early votes gain among 50 validators, while 150 fill one machine. So the same 150 machines must answer both questions again.
