@@ -55,8 +55,9 @@ modules:
 	$(VECTOR) go test -count=1 -timeout 1h -run Arm64 ./internal/sandbox -emulate
 
 # Each planted bug in a build of its own, which some seed of the simulator or of the cross-chain model must catch.
+# The model's clients have deadlines, so only its builds with a bug yield to other work.
 planted:
-	$(VECTOR) go test -count=1 -timeout 1h -v -run Planted ./internal/lab/sim -planted 2000
+	$(VECTOR) nice -n 19 go test -count=1 -timeout 1h -v -run Planted ./internal/lab/sim -planted 2000
 	$(VECTOR) go test -count=1 -timeout 1h -v -run Planted ./internal/crosschain -planted
 
 # A devnet through five kinds of fault, judged from the outside. A run that fails leaves its record.

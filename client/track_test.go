@@ -62,3 +62,23 @@ func TestATransferThatNeverLeftIsNotTakenForAnotherAfterTwoTakeovers(t *testing.
 		require.Equal(t, transfers.Delivered, progress.Status)
 	}
 }
+
+func TestATransferIsTrackedToADestinationThatIsSlowToAnswer(t *testing.T) {
+	w := newWorld(t, time.Minute)
+	var sent chain.Transfer
+	w.Edit(func(n *ledgertest.Network) {
+		result := n.Provider.Send("alice", app.SendTransfer.With(app.Remittance{Ledger: 1, To: bob, Amount: 5}))
+		n.Run(2 * chain.Second)
+		sent, _ = chain.TransferOf(result.Events[1])
+	})
+	profile := w.profile()
+	profile.URLs["quill"] = []string{w.good.URL}
+	c := w.connect(profile, client.Options{})
+
+	// That outlasts the time after which the provider is asked instead, and the provider cannot tell.
+	w.good.Freeze()
+	defer time.AfterFunc(4*time.Second, w.good.Thaw).Stop()
+	progress, err := transfers.Track(t.Context(), c, c.Provider(), sent)
+	require.NoError(t, err)
+	require.Equal(t, transfers.Delivered, progress.Status)
+}

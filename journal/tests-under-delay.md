@@ -65,6 +65,15 @@ and random ones or all at once every few seconds. These failed:
   The rest were not traced. The full checks are far lighter than that on 32 cores, so the cure was to flatten their peak:
   the packages that only compute now run under `nice`, and the sandbox's fuzzer has four workers. What that gains was not measured.
 
+## A test that should not have yielded
+
+`nice` then caused a failure of its own. The cross-chain model was taken for pure computation, but it reads its ledgers through the real client, which has deadlines.
+At a load of about 400 on 32 cores, `TestRandomHistoriesAgreeWithTheModel` failed because `transfers.Track` gave a destination only 3 s. Its seed passes alone. Two things changed:
+
+- **The model no longer yields**, in `make test` or in the run that `make planted` begins with. The builds with a planted bug still do.
+- **`Track` waits longer when it must.** The 3 s keep a destination that is down from holding up what the provider can tell. When the provider could not tell, `Track` and `Await` failed at once,
+  also for a user whose destination was merely slow. They now look again with the client's whole patience. So a destination that is really down is reported after 13 s, not 3 s.
+
 ## Seeds
 
 The property tests of 22 packages and four scenarios drew fresh seeds in every run, so the same commit could pass and then fail.

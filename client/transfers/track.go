@@ -59,7 +59,7 @@ func Await(ctx context.Context, c *client.Client, from *client.Ledger, t chain.T
 func follow(ctx context.Context, c *client.Client, from *client.Ledger, t chain.Transfer, toEnd bool) (last Progress, _ error) {
 	r, err := routeOf(ctx, c, from, t)
 	for err == nil {
-		progress, failure := r.look(ctx)
+		progress, failure := r.look(ctx, false)
 		if time.Since(r.found) > routeLasts {
 			// What was seen on a route that a takeover has changed may be of another transfer with the same number.
 			before := r
@@ -126,15 +126,18 @@ func stopAt(ctx context.Context, c *client.Client, id chain.LedgerID) (s stop, e
 }
 
 // look asks in the order in which a return travels, so that none slips between two answers. It has no
-// status if one of them lags behind another.
-func (r *route) look(ctx context.Context) (Progress, error) {
+// status if one of them lags behind another. The destination gets the client's whole patience only once nobody else can tell.
+func (r *route) look(ctx context.Context, isPatient bool) (Progress, error) {
 	id := app.TransferID{Origin: r.transfer.Origin, Number: r.transfer.Number}
 	sightings := transfer.Sightings{Number: id.Number}
 	var silence error
 	if r.destination.Ledger != nil {
-		brief, cancel := context.WithTimeout(ctx, destinationWithin)
+		asking, cancel := context.WithTimeout(ctx, destinationWithin)
 		defer cancel()
-		there, err := client.Query(brief, r.destination.Ledger, app.TraceTransfer, id)
+		if isPatient {
+			asking = ctx
+		}
+		there, err := client.Query(asking, r.destination.Ledger, app.TraceTransfer, id)
 		sightings.Destination, silence = there.Value, err
 	}
 	passage, err := client.Query(ctx, r.client.Provider(), transfer.PassageQuery, transfer.PassageRequest{TransferID: id, Destination: r.transfer.Destination})
@@ -151,6 +154,9 @@ func (r *route) look(ctx context.Context) (Progress, error) {
 	case at.Status == transfer.Forgotten:
 		return Progress{}, ErrForgotten
 	case at.Leg == transfer.ToDestination && silence != nil && passage.Value.Taken >= id.Number:
+		if !isPatient {
+			return r.look(ctx, true)
+		}
 		return Progress{}, fmt.Errorf("%s has taken the transfer, but does not say what became of it: %w", r.destination.Name(), silence)
 	}
 	progress := Progress{Status: at.Status, Refusal: at.Refusal}

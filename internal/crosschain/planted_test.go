@@ -65,13 +65,18 @@ func (f fault) overlay(t *testing.T) string {
 	return planttest.Overlay(t, filepath.Join("..", "..", f.file), f.right, f.wrong)
 }
 
+// yielding prepares a command that leaves the processor to other tests, since dozens of these run at once.
+func yielding(t *testing.T, program string, arguments ...string) *exec.Cmd {
+	return exec.CommandContext(t.Context(), "nice", append([]string{"-n", "19", program}, arguments...)...)
+}
+
 // build compiles a folder's tests with the fault, and returns what runs them and gives the first failure.
 func (f fault) build(t *testing.T, folder string) (run func(flags ...string) (failure []byte)) {
 	program, folder := filepath.Join(t.TempDir(), "test"), filepath.Join("..", "..", folder)
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", f.overlay(t), "-o", program, folder).CombinedOutput()
+	output, err := yielding(t, "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", f.overlay(t), "-o", program, folder).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return func(flags ...string) []byte {
-		command := exec.CommandContext(t.Context(), program, flags...)
+		command := yielding(t, program, flags...)
 		command.Dir = folder
 		output, _ := command.CombinedOutput()
 		return regexp.MustCompile(`(?s)--- FAIL.*?\w+\.go:\d+`).Find(output)
