@@ -1,6 +1,7 @@
 package vm
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"harbor/internal/sandbox/rewrite"
@@ -75,4 +76,8 @@ func (i *instance) print(stack []uint64) {
 	text := i.readable(piece, piece>>32)
 	i.printed = append(i.printed, text[:min(len(text), maxPrintedBytes-len(i.printed))]...)
 	binary.LittleEndian.PutUint32(i.writable(stack[3], 4), uint32(len(text)))
+	// Go would now print every stack, which takes over four fifths of a transaction's fuel, and so could pass for a loop.
+	if bytes.HasSuffix(i.printed, []byte("fatal error: out of memory\n")) {
+		i.end(misuse("it ran out of memory"))
+	}
 }
