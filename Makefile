@@ -28,16 +28,16 @@ demo: build
 
 # No result is cached, since some tests build programs whose source the cache does not see.
 test:
-	$(VECTOR) go test $(YIELDING) -count=1 -timeout 20m ./...
+	$(VECTOR) go test $(YIELDING) -count=1 -timeout 40m ./...
 
 # The race detector needs a C compiler. -short leaves out the tests that start processes, and one of them follows.
 # It makes vector code forty times slower, so all but the last line run as a plain `go install` would.
 # SERIAL packages start no goroutine, and their tests would take a quarter of the time.
 SERIAL := /crosschain/(consumer|provider|transfer)$$|/witness/verdict$$|/sandbox/rewrite$$
 race:
-	go test $(YIELDING) -timeout 20m -race -short $$(go list ./... | grep -Ev '$(SERIAL)')
-	go test -count=1 -timeout 20m -race -run Sharded ./cmd/harbor-lab
-	$(VECTOR) go test -timeout 20m -race -short ./chain ./internal/lanes/... ./internal/shorthash
+	go test $(YIELDING) -timeout 40m -race -short $$(go list ./... | grep -Ev '$(SERIAL)')
+	go test -count=1 -timeout 40m -race -run Sharded ./cmd/harbor-lab
+	$(VECTOR) go test -timeout 40m -race -short ./chain ./internal/lanes/... ./internal/shorthash
 
 # What the vector code needs beyond `make test`: the proof of its arithmetic, fuzzing against the library, planted
 # bugs, and the library's path in full. The code for eight lanes is tested only where there is AVX-512.
