@@ -104,6 +104,9 @@ Nothing was deleted, since native programs still run. No timer or message was ad
 - The module form of `cli.Main` seemed to need a build tag on some sixty files. The build hides them with an overlay instead.
 - `apptest` first ran a query natively even after the module had stopped it, so an endless one hung the test. And a read of a 100 KB key failed in a module, where natively it finds nothing.
   Trying a new application from the manual found both.
+- A module that ran out of memory began to fail with `too_much_work`, after unrelated changes to the code that it links. It had 8.5 of its 10 million units of fuel left when Go's runtime gave up,
+  and the runtime's list of goroutines took the rest. A call that has printed `fatal error: ` now fails with `application_panic` however it ends. What a guest prints is the same on every node.
+  Ending the call at those words would save the fuel, but would also end one whose application only logs them.
 
 ## What a launch by hash must handle
 

@@ -89,7 +89,9 @@ func (i *instance) explain(err error) error {
 	default:
 		reason = misuse(cause.Error())
 	}
-	trap := &Trap{IsOutOfFuel: i.fuelLeft() < 0, Reason: string(reason)}
+	// Once Go's runtime has given up it lists its goroutines. That may take the rest of the fuel, and is not why the call failed.
+	hasGivenUp := bytes.Contains(i.printed, []byte("fatal error: "))
+	trap := &Trap{IsOutOfFuel: i.fuelLeft() < 0 && !hasGivenUp, Reason: string(reason)}
 	_, trap.Stack, _ = strings.Cut(err.Error(), "wasm stack trace:\n")
 	if trap.IsOutOfFuel {
 		trap.Reason = outOfFuel
