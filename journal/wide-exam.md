@@ -110,3 +110,25 @@ not authenticated, and anyone who knows `--seed` holds every key, so use a priva
 
 Since that run, a returning node [fetches no needless snapshot, and a leader deals lost shards again](a-regions-failure.md), and quick ledgers have early votes. The simulator says that the first two bring every phase under 2 s,
 but it was wrong about the last mend. Early votes gain among 50 validators, while 150 fill one machine. So the same 150 machines must answer both questions again.
+
+It ran at `85e57c36`. All 5,642,000 transactions were saved, and the three audits passed. But these machines were slower than the last: at least some lacked AVX-512, and the median validator took 1.09 cores where it had taken 0.78.
+Six were plainly short of processor time. Their nodes' collectors paused for 5 to 13 s in all, against 1.3 s on the median host. The two worst were in region B, and that region's users had a calm p99 of 2,143 ms on the provider,
+where A and C had 1,319 and 1,335.
+
+| p99 in ms, while | Median ledger | Worst ledger | Quill, with quick blocks |
+| --- | --- | --- | --- |
+| All is calm | 1,319 | 1,831 | 1,223 |
+| The largest validator is cut off | 1,391 | **2,623** | 1,031 |
+| It returns | 1,327 | **2,047** | 1,399 |
+| 30% of the power is frozen | 1,879 | **2,303** | **2,303** |
+| It thaws | 1,439 | **2,351** | **2,351** |
+| Two regions lose each other | 1,911 | **2,463** | **2,079** |
+| That heals | 1,599 | **2,223** | **2,175** |
+| A region is not heard | 1,935 | **3,887** | **2,543** |
+| It is heard again | 1,943 | **3,439** | **3,439** |
+| The far region is cut off | 1,375 | 1,911 | 883 |
+| It returns | 1,983 | **3,055** | 1,703 |
+
+The median ledger stayed under 2 s in every phase, for the first time, and the worst ledger did in only two. The needless snapshots are gone: as the one-way cut healed, the busiest validator sent 87 Mbit/s, against 293.
+The quick ledger's calm p50 was 419 ms, and its p99 739 ms in region A, 1,743 in B and 671 in C. It made 6.7 blocks a second. Its slowest blocks were the far leader's, and each waited about 220 ms for its last part.
+So this run shows no gain from early votes, and cannot separate them from the machines.
