@@ -16,7 +16,13 @@ export RAPID_SEED ?= 1
 
 YIELDING := -exec 'sh "$(CURDIR)/scripts/run-test.sh"'
 
-.PHONY: build demo test race vector modules planted witness model lint generate web web-check web-test dist clean
+# These packages run nodes and clients inside the test's own process, where a node that is 200 ms late counts as down.
+# So they go first, and not beside the dozens of devnets that the rest start.
+PUNCTUAL := ^harbor/(api|cli$$|client|internal/(budget|compatibility|crosschain/relay|host|lab/load|node|p2p|signer))
+punctual := go list ./... | grep -E '$(PUNCTUAL)'
+rest     := go list ./... | grep -Ev '$(PUNCTUAL)'
+
+.PHONY: build demo test test-punctual test-rest race race-punctual race-rest vector modules planted witness model lint generate web web-check web-test dist clean
 
 # bin/harbor and bin/harbor-lab.
 build:
@@ -27,15 +33,19 @@ demo: build
 	@sh scripts/demo.sh
 
 # No result is cached, since some tests build programs whose source the cache does not see.
-test:
-	$(VECTOR) go test $(YIELDING) -count=1 -timeout 40m ./...
+test: test-punctual test-rest
+test-punctual test-rest: test-%:
+	$(VECTOR) go test $(YIELDING) -count=1 -timeout 40m $$($($*))
 
 # The race detector needs a C compiler. -short leaves out the tests that start processes, and one of them follows.
 # It makes vector code forty times slower, so all but the last line run as a plain `go install` would.
 # SERIAL packages start no goroutine, and their tests would take a quarter of the time.
 SERIAL := /crosschain/(consumer|provider|transfer)$$|/witness/verdict$$|/sandbox/rewrite$$
-race:
-	go test $(YIELDING) -timeout 40m -race -short $$(go list ./... | grep -Ev '$(SERIAL)')
+race: race-punctual race-rest
+race-punctual:
+	go test -timeout 40m -race -short $$($(punctual))
+race-rest:
+	go test $(YIELDING) -timeout 40m -race -short $$($(rest) | grep -Ev '$(SERIAL)')
 	go test -count=1 -timeout 40m -race -run Sharded ./cmd/harbor-lab
 	$(VECTOR) go test -timeout 40m -race -short ./chain ./internal/lanes/... ./internal/shorthash
 

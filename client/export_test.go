@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// LeastSlack is the least time after which a Sender takes a node for silent.
+const LeastSlack = leastSlack
+
 // SetClock replaces the clock by which blocks seem recent and proofs age. Call it before any other method.
 func (c *Client) SetClock(now func() time.Time) { c.verifier.Now = now }
 

@@ -126,7 +126,7 @@ func TestRetirementProvesExpiredWhatWasNotValidBeforeIt(t *testing.T) {
 func TestRetirementIsNamedWhenNodesRefuseOrAreGone(t *testing.T) {
 	w := newRetiredWorld(t)
 	quill := w.through(w.good)
-	_, err := quill.Send(t.Context(), w.payment(quill, 1, 0))
+	err := sendToRefusers(t, quill, w.payment(quill, 1, 0))
 	require.IsType(t, &client.Refusal{}, err)
 	require.ErrorContains(t, err, "(halted): quill was retired")
 

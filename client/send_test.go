@@ -57,6 +57,19 @@ func refusing(code string) servertest.Conduct {
 	return servertest.Conduct{Refusal: &engine.Refusal{Code: code, Detail: "because of " + code}}
 }
 
+// sendToRefusers returns the error of a Send that every node refuses. A node that is 200 ms late counts as silent and may
+// hold the transaction, so a call that took as long is rightly undecided. Such a call shows nothing, and is made again.
+func sendToRefusers(t *testing.T, l *client.Ledger, tx *chain.Tx) (err error) {
+	for range 10 {
+		began := time.Now()
+		_, err = l.Send(t.Context(), tx)
+		if !errors.As(err, new(*client.Undecided)) || time.Since(began) < client.LeastSlack {
+			break
+		}
+	}
+	return err
+}
+
 func TestPaymentIsSavedOnceWhateverTheEntryNodeDoes(t *testing.T) {
 	for name, spoil := range map[string]func(*servertest.Port){
 		"is well":               func(*servertest.Port) {},
@@ -124,7 +137,7 @@ func TestRefusalThatTwoNodesGiveIsReported(t *testing.T) {
 	quill := w.quill()
 	tx, err := quill.Sign(t.Context(), ledgertest.Key("stranger"), client.Draft{Operations: pay(bob, 1)})
 	require.NoError(t, err)
-	_, err = quill.Send(t.Context(), tx)
+	err = sendToRefusers(t, quill, tx)
 	require.IsType(t, &client.Refusal{}, err)
 	require.ErrorContains(t, err, "never held funds")
 }
@@ -134,7 +147,7 @@ func TestHaltIsReportedUnlessTheSenderPersists(t *testing.T) {
 	quill := w.quill()
 	w.bad.Behave(refusing(engine.RefusedHalted))
 	w.good.Behave(refusing(engine.RefusedHalted))
-	_, err := quill.Send(t.Context(), w.payment(quill, 1, 0))
+	err := sendToRefusers(t, quill, w.payment(quill, 1, 0))
 	require.Equal(t, &client.Refusal{Code: api.RefusedHalted, Detail: "because of halted"}, err)
 
 	var refusals atomic.Int64

@@ -145,3 +145,8 @@ Two older changes were questioned, and both follow a decision about the product:
   `TestALostKeyIsNotReplacedWhileALedgerWaitsForIt` demands the refusal in both harmful ones.
 - `TestAQuorumThatLosesItsRecordsWhileNoVoteGetsThroughWaitsForAnOperator` demands a wait that was once listed as a bug. [No rule can end that wait safely](bug-new-disks-in-a-halt-with-votes.md#why-no-rule-mends-it),
   and the known issues list it as a limit. The part that could be mended has its own test, which demands that the validators recover.
+
+## A refusal that comes late
+
+Three tests of `client` demanded a refusal from `Send`, which holds only if no node is 200 ms late. They now send again, up to ten times, if the call was undecided and took at least that long.
+An undecided call that was quicker still fails, and so does a client that never reports the refusal. Each assertion on the refusal is the same.

@@ -74,6 +74,22 @@ At a load of about 400 on 32 cores, `TestRandomHistoriesAgreeWithTheModel` faile
 - **`Track` waits longer when it must.** The 3 s keep a destination that is down from holding up what the provider can tell. When the provider could not tell, `Track` and `Await` failed at once,
   also for a user whose destination was merely slow. They now look again with the client's whole patience. So a destination that is really down is reported after 13 s, not 3 s.
 
+## The shortest deadlines go first
+
+A client takes a near node for silent once it is 200 ms late, or 500 ms for a first answer. The tests of `client` run such nodes in their own process, and many assume that none is that late.
+`TestHaltIsReportedUnlessTheSenderPersists` failed for this reason at a load of about 500. The client was right: a silent node may hold the transaction, so the outcome was undecided and not a refusal.
+
+Those tests used to run just as dozens of devnets started. Linux can make that worse, since with `sched_autogroup_enabled` each detached devnet gets as large a share of the processor as all the tests together.
+
+| Option | Why not, or why |
+| --- | --- |
+| Give every test's nodes the longest time to answer | It changes the timing of every test of a fault, and no test would use the real limits |
+| Run the client's tests on a virtual clock | It is the full cure, but the test nodes and the client would both need a network in memory. Not tried |
+| **Run 42 packages with nodes in their own process first, beside only work that yields** | Chosen. `make test` and `make race` have the same order. It makes a stall less likely, and not impossible |
+
+Three tests that expect a refusal also [allow for a late node](changed-tests.md#a-refusal-that-comes-late) now. One more is known to need a stall of 2 s to fail:
+in `TestEverythingMovesInOrderFromANodeThatFailsAfterTakingIt`, the client then sends one transaction ahead as a scout. That was seen once, under `nice` on four overloaded cores, and the cause was only read.
+
 ## Seeds
 
 The property tests of 22 packages and four scenarios drew fresh seeds in every run, so the same commit could pass and then fail.
