@@ -98,7 +98,10 @@ func (p *program) checkLaunch(ctx context.Context, launch *provider.LedgerDetail
 	if !takesOver && s.takesOver == "" && isOversized(launch.FirstStateBytes) {
 		return openOversized(launch, s.ownExport)
 	}
-	if !takesOver && s.takesOver+s.ownExport != "" {
+	if !takesOver && s.takesOver == "" && s.ownExport != "" {
+		return nil, fmt.Errorf("the first state of %s is small enough to be fetched, and it is no takeover; leave out --state", launch.Name)
+	}
+	if !takesOver && s.takesOver != "" {
 		return nil, fmt.Errorf("%s (id %d) takes over nothing, and would have a currency of its own; see `harbor consumer show %[2]d`", launch.Name, launch.ID)
 	}
 	if !isOversized(launch.FirstStateBytes) {

@@ -94,6 +94,7 @@ func TestAnExchangeMissesNothingAcrossATakeover(t *testing.T) {
 	require.Len(t, sh.deposits("--ledger quill --account desk"), 2)
 	require.Subset(t, sh.json("consumer export quill --out", fresh), object{"final": true, "ledger_id": 1.0})
 	sh.refuse("takes over nothing", "consumer approve 3 --takes-over quill --from v0")
+	sh.refuse("leave out --state", "consumer approve 3 --from v0 --state", fresh)
 
 	const launch, approve = "consumer launch quill --from alice --wait 0 ", "consumer approve --takes-over quill --from v0 "
 	sh.run(launch+"--app payments --deposit 1 --state", sh.relabel(stale, fresh))
