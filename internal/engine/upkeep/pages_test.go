@@ -202,7 +202,7 @@ func TestBlocksWaitForASlowCheckpointOnlyOnceTheCacheFills(t *testing.T) {
 }
 
 func TestSnapshotsOfALargerStateAreRarer(t *testing.T) {
-	for accounts, want := range map[uint64]int{3e6: 144, 10e6: 36, 100e6: 4} {
+	for accounts, want := range map[uint64]int{3e6: 72, 10e6: 18, 100e6: 2} {
 		taken := []uint64{0}
 		for height := range uint64(86_400) + 1 {
 			if isRareSnapshotDue(height, taken[len(taken)-1], 3, 92*accounts, 0) {

@@ -37,8 +37,8 @@ func isDue(height uint64, slot uint8, txs, fixedStep uint64) bool {
 }
 
 // bytesPerBlock is how much of a large state, as a Room counts it, its snapshots may write for each block.
-// That comes to at most 17 GB of files a day.
-const bytesPerBlock = 512 << 10
+// That comes to at most 9 GB of files a day.
+const bytesPerBlock = 256 << 10
 
 // isRareSnapshotDue is for a state in pages, whose restarts need no snapshot. One is due from every so many blocks on,
 // until it is written. That period doubles with the state, and each of its ends is also due by isDue.

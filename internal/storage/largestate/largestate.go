@@ -44,8 +44,9 @@ type Folder struct {
 }
 
 // Usual has the sizes of a real node's Folder. A state goes to disk at about three million balances. The cache holds the
-// stub of every page of a hundred million, and as much again of what is in use. See journal/paged-state.md. Only tests change it.
-var Usual = Folder{FromBytes: 96 << 20, Limits: state.Limits{CacheBytes: 224 << 20, DeltaBytes: 112 << 20}}
+// stub of every page of a hundred million, and what is in use. Fewer deltas would mean more writes: see journal/paged-nodes.md.
+// Only tests change it.
+var Usual = Folder{FromBytes: 96 << 20, Limits: state.Limits{CacheBytes: 192 << 20, DeltaBytes: 144 << 20}}
 
 // In returns a real node's Folder.
 func In(fs disk.FS, log *slog.Logger, onFailure func(error)) Folder {

@@ -23,8 +23,8 @@ import (
 
 var (
 	millions = flag.Uint64("millions", 1, "BenchmarkOnDisk's accounts, in millions")
-	cacheMiB = flag.Int("cache", 256, "BenchmarkOnDisk's cache, in MiB")
-	deltaMiB = flag.Int("deltas", 128, "BenchmarkOnDisk's deltas, in MiB")
+	cacheMiB = flag.Int("cache", 192, "BenchmarkOnDisk's cache, in MiB")
+	deltaMiB = flag.Int("deltas", 144, "BenchmarkOnDisk's deltas, in MiB")
 )
 
 // spreadKey looks like a balance's key, and yet rises with the account's number, so that no list need be sorted.
@@ -51,7 +51,7 @@ func forgetFiles(folder string) {
 	}
 }
 
-// BenchmarkOnDisk runs blocks that change 4,000 balances and add 400, while checkpoints are written beside them.
+// BenchmarkOnDisk runs blocks that change 4,000 balances and add 200, while checkpoints are written beside them.
 // The system's cache loses the files at each checkpoint. Peak memory is the process's, so run one kind at a time.
 func BenchmarkOnDisk(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(20))
@@ -65,7 +65,7 @@ func BenchmarkOnDisk(b *testing.B) {
 }
 
 func benchOnDisk(b *testing.B, accounts uint64, pick func() uint64) {
-	const checkpointBlocks, newAccounts, hinted = 120, 400, 512
+	const checkpointBlocks, newAccounts, hinted = 120, 200, 512
 	folder, began := b.TempDir(), time.Now()
 	dir, err := disk.OpenDir(folder)
 	require.NoError(b, err)
