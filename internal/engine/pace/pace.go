@@ -100,7 +100,7 @@ func (p *Pace) Period() time.Duration { return max(p.interval, min(p.usual, Long
 
 // Patience is how long to wait for what is overdue. A network that is slow as a whole waits longer,
 // since skipping rounds would only add to its load.
-func (p *Pace) Patience() time.Duration { return max(p.LedgersPatience(), p.lag) }
+func (p *Pace) Patience() time.Duration { return max(p.LedgersPatience(), p.lag, p.quickPatience()) }
 
 // LedgersPatience leaves out this node's own lateness, which is no reason to take old news for fresh.
 func (p *Pace) LedgersPatience() time.Duration {

@@ -12,6 +12,8 @@ type quick struct {
 	spans        []time.Duration
 	least, cycle time.Duration
 	spanAt       time.Duration
+	// others are the last spans of other leaders' blocks. One hiccup can delay two, since they overlap.
+	others [3]time.Duration
 }
 
 const (
@@ -35,12 +37,28 @@ func (p *Pace) BlocksPerTurn() uint64 {
 
 // ObserveSpan takes a block of a quick ledger that was saved so long after this node had both its proposal and its parent.
 // It counts for the time since the last. Slow blocks are few, and would otherwise take many turns to move the median.
-func (p *Pace) ObserveSpan(span, now time.Duration) {
+func (p *Pace) ObserveSpan(span, now time.Duration, isOwn bool) {
+	// A distant leader's own blocks take longer without anything being busy.
+	if !isOwn {
+		p.others = [...]time.Duration{span, p.others[0], p.others[1]}
+	}
 	weight := min(max(int(spansPerTurn*(now-p.spanAt)/p.Period()), 1), spansPerTurn)
 	p.spans, p.spanAt = append(p.spans, slices.Repeat([]time.Duration{span}, weight)...), now
 	p.spans = p.spans[max(len(p.spans)-keptSpans, 0):]
 	sorted := slices.Sorted(slices.Values(p.spans))
 	p.least, p.cycle = sorted[0], sorted[len(sorted)/2]
+}
+
+// Lately is what each of the last few blocks of other leaders took at least. It shows a sudden load turns before the Cycle does.
+func (p *Pace) Lately() time.Duration { return slices.Min(p.others[:]) }
+
+// quickPatience follows those blocks, since a slow turn would time out before its full block could teach the ledger's
+// patience. A leader can make its own blocks slow, so this only ever doubles that.
+func (p *Pace) quickPatience() time.Duration {
+	if p.gap == 0 {
+		return 0
+	}
+	return min(p.Lately()*5/4, 2*p.LedgersPatience(), mostPatience)
 }
 
 // LeastSpan is the shortest of those that are remembered.

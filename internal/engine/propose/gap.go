@@ -66,9 +66,20 @@ func (p *Proposer) nextCut(h *height.Height, undecided uint64) time.Duration {
 	if undecided == 0 {
 		return p.cutAt + gap
 	}
-	ownSpan := max(cycle, trip+cycle*3/8)
 	step := cycle - hidden
-	return max(p.cutAt+max(gap, step), h.OpenedAt+time.Duration(undecided+1)*step-ownSpan)
+	return max(p.cutAt+max(gap, step), h.OpenedAt+time.Duration(undecided+1)*step-p.ownSpan(h))
+}
+
+// ownSpan is how long this leader should wait for one of its blocks to be final, once the parent is.
+func (p *Proposer) ownSpan(h *height.Height) time.Duration {
+	cycle := p.Pace.Cycle()
+	return max(cycle, p.measure(h).toQuorum+cycle*3/8)
+}
+
+// isStuck reports whether the block of h is overdue. More quick blocks would queue behind it, until validators refuse
+// one for dragging the turn out. The cycle cannot show that yet, since it goes by the blocks that have ended.
+func (p *Proposer) isStuck(h *height.Height, now time.Duration) bool {
+	return now > max(h.OpenedAt, h.Round.Block.EndedAt())+p.ownSpan(h)+p.Pace.Gap()/2
 }
 
 // isTooBusy reports whether the turn should be one streamed block, which alone keeps full links and cores at work.
@@ -79,5 +90,6 @@ func (p *Proposer) isTooBusy(h *height.Height) bool {
 		// The quorum that decides is nearer to itself than to this leader.
 		distance = d.withinQuorum
 	}
-	return busyShare*(p.Pace.Cycle()-distance) > max(p.Pace.Gap(), p.Pace.Period()/fewestQuickBlocks)
+	// A few blocks overrule the median only if they are far slower.
+	return busyShare*(max(p.Pace.Cycle(), p.Pace.Lately()*3/4)-distance) > max(p.Pace.Gap(), p.Pace.Period()/fewestQuickBlocks)
 }

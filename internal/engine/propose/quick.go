@@ -53,7 +53,8 @@ func (p *Proposer) plan(h *height.Height, t ahead.Target, now time.Duration) (m 
 	if p.Pace.Gap() == 0 || h.Round.Round > 0 {
 		return p.moment(h, t, due), pace.Never
 	}
-	quickAt = p.nextCut(h, t.Stream().Position().Height-h.Number)
+	undecided := t.Stream().Position().Height - h.Number
+	quickAt = p.nextCut(h, undecided)
 	if p.isTooBusy(h) {
 		return p.moment(h, t, due), pace.Never
 	}
@@ -67,6 +68,9 @@ func (p *Proposer) plan(h *height.Height, t ahead.Target, now time.Duration) (m 
 		m.OpenFrom = m.Due
 	}
 	if !isLight || t.Lead.Opened() || max(quickAt, now) >= m.Due || t.Place >= h.Parent.MostQuickBlocks() || max(h.Stamp, p.Now()) >= h.Parent.LeaseEnd {
+		return m, pace.Never
+	}
+	if undecided > 0 && p.isStuck(h, now) {
 		return m, pace.Never
 	}
 	return m, quickAt

@@ -227,7 +227,7 @@ func (p *Planner) Trace(h *height.Height, header *chain.Header) (t trace.Block) 
 // OnFinal learns from the saved block of h. took is what Took returned as it was saved.
 func (p *Planner) OnFinal(h *height.Height, block *chain.Block, took time.Duration) {
 	if took > 0 && h.Parent.Gap() > 0 {
-		p.Pace.ObserveSpan(p.Uptime()-workableAt(h), p.Uptime())
+		p.Pace.ObserveSpan(p.Uptime()-workableAt(h), p.Uptime(), h.Leads())
 	}
 	if took > 0 && !block.IsQuick() {
 		// A block that may have waited for attendance says nothing of the pace, and clears no late leader.

@@ -265,3 +265,15 @@ func TestFastPathFullMachinesGiveUpQuickBlocks(t *testing.T) {
 	require.Less(t, full.BlocksASecond, 1.3)
 	require.Greater(t, full.Saved, 2000)
 }
+
+// Without quick blocks, the same exam gives 1.7 s.
+func TestFastPathAQuickLedgerLosesNoRoundWhenMachinesSuddenlyFill(t *testing.T) {
+	t.Parallel()
+	x := DefaultExam()
+	x.Cores, x.Impatient = 1, true
+	onset := sitQuick(t, x, "phase fits 8s\nphase onset 5s\nat 8s for 5s other-work all 6")
+	require.Zero(t, onset.LaterRounds)
+	for _, region := range onset.Regions {
+		require.Less(t, region.P99Ms, uint64(2100))
+	}
+}
