@@ -90,6 +90,10 @@ func (p *Proposer) isTooBusy(h *height.Height) bool {
 		// The quorum that decides is nearer to itself than to this leader.
 		distance = d.withinQuorum
 	}
-	// A few blocks overrule the median only if they are far slower.
-	return busyShare*(max(p.Pace.Cycle(), p.Pace.Lately()*3/4)-distance) > max(p.Pace.Gap(), p.Pace.Period()/fewestQuickBlocks)
+	cycle := p.Pace.Cycle()
+	// A few blocks overrule the median only if they are clearly slower.
+	if lately := p.Pace.Lately(); lately > cycle*3/2 {
+		cycle = lately
+	}
+	return busyShare*(cycle-distance) > max(p.Pace.Gap(), p.Pace.Period()/fewestQuickBlocks)
 }

@@ -56,7 +56,7 @@ func (p *Proposer) plan(h *height.Height, t ahead.Target, now time.Duration) (m 
 	undecided := t.Stream().Position().Height - h.Number
 	quickAt = p.nextCut(h, undecided)
 	if p.isTooBusy(h) {
-		return p.moment(h, t, due), pace.Never
+		return p.moment(h, t, due), p.halfway(h, t, now)
 	}
 	if t.IsNextTurn {
 		due = max(h.OnGrid, now-p.Pace.Period()/2) + p.Pace.Period()
@@ -67,13 +67,27 @@ func (p *Proposer) plan(h *height.Height, t ahead.Target, now time.Duration) (m 
 		// An opening of its own would shut out the last quick block.
 		m.OpenFrom = m.Due
 	}
-	if !isLight || t.Lead.Opened() || max(quickAt, now) >= m.Due || t.Place >= h.Parent.MostQuickBlocks() || max(h.Stamp, p.Now()) >= h.Parent.LeaseEnd {
-		return m, pace.Never
+	if !isLight {
+		return m, p.halfway(h, t, now)
 	}
-	if undecided > 0 && p.isStuck(h, now) {
+	if !p.mayBeQuick(h, t) || max(quickAt, now) >= m.Due || undecided > 0 && p.isStuck(h, now) {
 		return m, pace.Never
 	}
 	return m, quickAt
+}
+
+func (p *Proposer) mayBeQuick(h *height.Height, t ahead.Target) bool {
+	return !t.Lead.Opened() && t.Place < h.Parent.MostQuickBlocks() && max(h.Stamp, p.Now()) < h.Parent.LeaseEnd
+}
+
+// halfway is when a busy leader ends its only quick block, or pace.Never. The turn after a skipped round may last two periods,
+// and a ledger without the term would have had a block in between.
+func (p *Proposer) halfway(h *height.Height, t ahead.Target, now time.Duration) time.Duration {
+	at := h.OnGrid - p.Pace.Period()
+	if h.FullCommit == nil || h.FullCommit.Round == 0 || t.IsNextTurn || t.Place > 0 || !p.mayBeQuick(h, t) || now > at+p.Pace.Period()/2 {
+		return pace.Never
+	}
+	return at
 }
 
 // quickOpening stamps a quick block with the present time.

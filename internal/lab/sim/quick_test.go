@@ -277,3 +277,21 @@ func TestFastPathAQuickLedgerLosesNoRoundWhenMachinesSuddenlyFill(t *testing.T) 
 		require.Less(t, region.P99Ms, uint64(2100))
 	}
 }
+
+// The turn after a skipped round may last two periods.
+func TestABusyQuickLedgerMissesNoBlockAfterASkippedRound(t *testing.T) {
+	t.Parallel()
+	p := quickPlan(7)
+	p.latency, p.skew = time.Millisecond, 0
+	s, c, _ := newBusyScript(t, p)
+	for _, n := range c.nodes {
+		n.flushTakes = 60 * time.Millisecond
+	}
+	s.turns(c, 8)
+	s.pass(400 * time.Millisecond)
+	c.newest().nextLeader(0).nodes[c.genesis.Ledger].process.pause()
+	s.await("a round is skipped", func() bool { return c.newest().Certificate.Round > 0 })
+	skipped := c.newest()
+	s.grow(c, 1)
+	require.Less(t, c.newest().finalAt-skipped.finalAt, 1200*time.Millisecond)
+}
