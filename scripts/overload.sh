@@ -13,6 +13,7 @@
 #                                  while 30% of them die, then stall, and then return with empty disks
 #
 # VALIDATORS, RATE and SPAN, in seconds, change any case. NODE_CPUS and LOAD_CPUS are lists for taskset.
+# BLOCK_GAP=70ms has the consumers make quick blocks.
 # BIN names another folder of programs, to compare two builds, and LAB another harbor-lab for the reads.
 # shellcheck disable=SC2046,SC2086 # Lists of flags are meant to split.
 set -euo pipefail
@@ -64,13 +65,13 @@ trap 'exit 130' INT TERM HUP
 # lay_out PREFIX makes a home for a validator at each address from PREFIX.1 on.
 lay_out() {
   harbor-lab layout --hosts "$(seq -s, -f "$1.%g" 1 "$VALIDATORS")" --index "$(seq -s, 0 $((VALIDATORS - 1)))" \
-    --seed 7 --genesis "$(date +%s)" --consumers 1 --stake uneven >/dev/null
+    --seed 7 --genesis "$(date +%s)" --consumers 1 --stake uneven ${BLOCK_GAP:+--block-gap $BLOCK_GAP} >/dev/null
 }
 
 # run_validator NUMBER [COMMAND...] becomes that validator, by way of a command.
 run_validator() { exec "${@:2}" taskset -c "$NODE_CPUS" harbor validator run --home "$HARBOR_HOME/devnet/v$1" >"$work/v$1.log" 2>&1; }
 
-start_devnet() { taskset -c "$NODE_CPUS" harbor devnet up --detach --validators "$VALIDATORS" "$@" >"$work/up.log" 2>&1; }
+start_devnet() { taskset -c "$NODE_CPUS" harbor devnet up --detach --validators "$VALIDATORS" ${BLOCK_GAP:+--block-gap $BLOCK_GAP} "$@" >"$work/up.log" 2>&1; }
 
 # shape DEVICE src|dst TC... limits what leaves a device, apart from the users' packets, with a queue of 100 ms.
 shape() {

@@ -8,6 +8,7 @@
 # LAYOUT and LOAD replace the flags "--consumers 1" and "--ledger quill". WARM_UP is in seconds.
 # CORES=2 gives each validator that many cores of its own, and leaves the rest to the load.
 # FAULT="KILL 0" or "STOP 1 2 3" signals the validators of those numbers 10 s into the load.
+# With LEADING=1 it then waits until a turn of v0 has its first block on Quill. That needs curl and jq.
 # CUTS="15:B>A,B>C 4:A>C,C>A" drops what region B sends to A and C for 15 s, and then cuts A from C for 4 s. The first cut
 # begins 5 s into the load, and each is followed by 15 s of calm. "B~A" drops only packets with data. This needs nft and jq.
 # BLOCK_GAP=70ms has the consumers make quick blocks. PLACEMENT is a number that fixes who is in which region.
@@ -65,15 +66,25 @@ for cut in ${CUTS:-}; do
   # A cut also delays what was sent just before it.
   spans+=("$cut $((at - 1)) $heals" "healed $heals $((heals + 13))") at=$((heals + 15))
 done
+await_turn_of_v0() {
+  local height=0 leader=v0 before=v0 region=${region_of[0]}
+  until [ "$leader" = v0 ] && [ "$before" != v0 ]; do
+    before=$leader
+    read -r height leader < <(inside "$region" curl -sS --json "{\"height\": $height, \"wait_ms\": 5000}" \
+      "http://198.18.0.$((region + 1)):26033/harbor.v1.LedgerService/GetHeader" | jq -r '.block.header | "\(.height | tonumber + 1) \(.leader)"')
+  done
+}
 read -r signal victims <<<"${FAULT:-}"
 if [ -n "$signal" ]; then
   sleep $((start + 10 - $(date +%s)))
   hit=$(for i in $victims; do echo "${started[i + 1]}" && pgrep -P "${started[i + 1]}"; done)
+  [ -z "${LEADING:-}" ] || await_turn_of_v0
   kill "-$signal" $hit
+  struck=$(($(date +%s) - start))
   wait "${shares[@]}"
   [ "$signal" != STOP ] || kill -CONT $hit
-  "$programs/harbor-lab" report --from 10s "$work"/*.summary
-  "$programs/harbor-lab" report --from 20s "$work"/*.summary
+  "$programs/harbor-lab" report --from "${struck}s" --to "$((struck + 12))s" "$work"/*.summary
+  "$programs/harbor-lab" report --from "$((struck + 10))s" "$work"/*.summary
 fi
 measured=$(for i in "${!region_of[@]}"; do [ "${region_of[i]}" != 0 ] || echo "--validator v$i"; done)
 [ -n "$signal${CUTS:-}" ] || inside 0 "$programs/harbor-lab" usage $measured --start $start --duration "${seconds}s"
