@@ -115,6 +115,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [proof-of-standing](proof-of-standing.md) | A client's nonce proves which block is the newest, with no clock |
 | [clients-on-standing](clients-on-standing.md) | Which calls of the Go client wait for that proof |
 | [accounts-with-several-keys](accounts-with-several-keys.md) | Shared accounts, proposals, sessions, passkeys and a payer, in one change of the format |
+| [cost-of-several-keys](cost-of-several-keys.md) | Links pack the transactions of sessions, shared accounts and passkeys, and what P-256 still costs |
 | [previews](previews.md) | Where a dry run runs, and signing with keys that live elsewhere |
 | [answers-about-blocks-given-up](answers-about-blocks-given-up.md) | The status `void`, and why every answer to a query carries its lease |
 | [typescript-on-standing](typescript-on-standing.md) | The same in TypeScript, whose readers of stored records are generated from the Go types |

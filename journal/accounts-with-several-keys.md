@@ -51,6 +51,9 @@ A key's own account can also get a keychain, since an operator's stake cannot mo
 
 The proposal is used up even if the transaction fails, or one officer could have the treasury charged again and again. For the same reason each earlier officer pays for its own approval.
 
+That first cost a proposed change of keys all its approvals, if the last came while an invitation held the keys. The ledger now refuses that transaction, so nobody is charged and the proposal stays.
+The same loss follows from any failure that will pass, such as a pause or a low balance. A ledger cannot know those before it runs the transaction, so `account approve` previews it first.
+
 ## Sessions
 
 A budget is enforced on the transaction's events, since no balance changes without one. So it needed no change to the bank, and holds for a builder's operations and for modules.
@@ -78,11 +81,19 @@ These are single runs on a busy machine (AMD EPYC), with four validators and the
 
 Then 60,000 of all five kinds were sent while one validator, and later all four, were killed and restarted. Each payment of a treasury was signed by two different quorums, and sent through two nodes. Exactly 60,000 were paid, and the audit passed.
 
-`BenchmarkBlock` of plain payments gives the same state and results as before. It allocates 33 more bytes for each, of 905. Six runs in turn on a quiet AMD EPYC, without signature checks, gave a median of 5.79 µs before and 5.95 µs after. That is 2.7% more, and includes issued currencies, quick blocks and the limit on keys. Runs ranged from 5.12 to 6.33 µs before, and from 5.15 to 6.14 after, so they cannot settle a bound of 3%.
+[A later entry](cost-of-several-keys.md) has runs across three regions.
+
+`BenchmarkBlock` of plain payments gives the same results as release 0.3.0, and allocates 33 more bytes for each, of 905. It leaves out signature checks. It was timed in turn with that release twice, on a quiet AMD EPYC:
+
+| Pairs of runs | Release 0.3.0: median, µs | Its range | This release: median, µs | Its range | More |
+| --- | --- | --- | --- | --- | --- |
+| 6 | 5.79 | 5.12 to 6.33 | 5.95 | 5.15 to 6.14 | 2.7% |
+| 15, at `68599b03` | 5.94 | 5.25 to 7.73 | 5.97 | 5.19 to 8.35 | 0.5%, and 2.2% by the means |
+
+Both are within the bound of 3%, but the runs differ by far more than that, so they cannot settle it.
 Once any key's own account on a ledger has a keychain, every plain payment there takes one more look at the state. That was not timed.
 
 ## What is left
 
-- Both packers find a transaction's fields with `fields.Layout`. The block log packs all kinds. Links shorten only plain ones, and send the others as they are.
 - The reads that authorize a transaction do not count toward a large state's limit on keys. The work of its signatures bounds them.
-- The simulator and the witness send only plain transactions. `harbor-lab load --signers` sends the others, but has not been run among 150 validators.
+- The simulator and the witness send only plain transactions. `harbor-lab load --signers` sends the others.

@@ -26,6 +26,16 @@ Only a quorum of the keys may invite. Otherwise a stolen session key could put o
 
 Two durations replace one. `TestKeysThatWereReplacedAtHomeOpenNoAccountElsewhere` was the expected failure, and now makes the change at seven moments of the invitation's life.
 
+## When the home never heard
+
+The keys stayed held for all 11 minutes in three cases.
+
+- **The destination was a successor.** The home noted the id that the invitation named, and the unit came back under the first id of that line. Only the provider can match the two.
+  The unit's memo could have named the id, but then any key on a third ledger could end the hold. So the destination returns an invitation that does not name its line's first id, as the provider does with a decree. `account invite` uses that id.
+- **The account was open there already.** Such an invitation now comes back too.
+- **The account was frozen, so the unit could not leave.** This stays. The error had told the owner to open an account that was open. It now says that the home has not heard, and that any transfer from there to the account itself ends the hold.
+  Letting the unit through would make a third exception to a freeze. A notice without funds would pass, but a provider still on version 4 of the rules would report its sender as tampered with.
+
 ## What stays
 
 Once the account is open on a ledger, [that ledger keeps its own keys](accounts-with-several-keys.md), and the owner replaces them there too.

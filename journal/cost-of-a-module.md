@@ -54,6 +54,23 @@ The kept checks are one table of at most about 4 MiB. No timer or message was ad
 | No check on admission | A pool could then be filled for free with operations that no block takes |
 | Running a block's handlers on several cores | It would shorten p99, and cost more cores |
 
+The first two were tried as bounds, in a copy of wazero and of the rewriter that leave the work out and are not safe. These are three runs of `BenchmarkItems` in turn, on a busy AMD EPYC:
+
+| Left out | µs for a transaction |
+| --- | --- |
+| Nothing | 38, 37, 53 |
+| The marks of code | 47, 38, 49 |
+| Every check of bounds | 22, 21, 18 |
+| Both | 25, 17, 23 |
+| The module: native code | 3 to 6 |
+
+Marks of code cost nothing that shows. A compiler that guards memory by its pages would about halve the module's time. Halving its 46% would take a node from 0.29 cores to about 0.22, which still misses the target. wazero has no newer release than 1.12.0.
+
+## Running out of memory
+
+A handler that ran out of memory spent 8 million of its 10 million units of fuel while Go printed its stacks. A leak needed 9.80 million of the 9.83 that were left, so a small change in package `app` made it fail as `too_much_work`.
+The host now ends the call once Go has printed that it is out of memory. A huge allocation takes 0.3 million, and the leak 1.7.
+
 ## Slow queries
 
 A module's queries share [three workers](bug-slow-builder-query-starves-reads.md), as a native program's do. On a follower, a query that loops ended after 20 ms, and one that recurses after 2.
