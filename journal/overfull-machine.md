@@ -50,3 +50,8 @@ Now the time runs until half of the power has skipped. The table is of the first
 
 **This is eased, not cured.** The offers measure a node's jobs, and here the links are what is full. Leaders' duties fall on the same few large validators that every quorum needs, and a skip from all to all costs as
 many packets as a block. [Counting the messages on one machine](skip-storms.md) later found six more causes, and their cures have not been run on separate machines.
+
+## Two-core machines, asked again for release 0.4
+
+Do 150 machines of two cores now keep their pace and shed load, with 13 ledgers at 2,000 tx/s? [Congestion control](congestion-control.md) was built for this. One machine shows it for 30 limited validators and one ledger,
+but the collapse came from messages that grow with the set, and from 13 ledgers that share the cores. So it needs 150 machines, for one calm minute of the wide exam.
