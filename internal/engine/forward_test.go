@@ -159,3 +159,15 @@ func TestWhatAnOverdueBlockMayLackGoesToTheNextLeaderBeforeItIsFinal(t *testing.
 	require.EqualValues(t, 3, entry.Head().Height)
 	require.Equal(t, 1, counts[next.index])
 }
+
+func TestALeaderThatIsClosingItsBlockGetsNoCopiesOfALongQueue(t *testing.T) {
+	for waiting, copies := range map[int]int{5: 5, 8000: 0} {
+		c, entry, closing := duringVotes(t)
+		counts, txs := entry.countForwards(), c.payments(waiting)
+		c.pass(time.Second - 10*time.Millisecond)
+		entry.take(txs...)
+		c.reach(5)
+		require.Equal(t, copies, counts[closing.index])
+		require.Equal(t, waiting, c.txsIn(5)+c.txsIn(6)+c.txsIn(7))
+	}
+}

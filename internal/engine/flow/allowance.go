@@ -14,6 +14,8 @@ type Allowance struct {
 	// Spare is the room that blocks leave unused, and IsFull means that this is next to none.
 	Spare  int
 	IsFull bool
+	// IsOverloaded means that several blocks have been full, and that no lost turn explains it.
+	IsOverloaded bool
 	// Sure is what a block would take from it even if every other entry node had a queue too.
 	Sure int
 }
@@ -75,7 +77,7 @@ func (w *Window) allow(last Outcome) Allowance {
 	}
 	a := Allowance{
 		Held: int(float64(min(expected+spare, s.window)) * blocksUnderWay), Share: share, Sure: sure,
-		Spare: window - last.Bytes, IsFull: last.Bytes > window/2 && reported < window/8,
+		Spare: window - last.Bytes, IsFull: last.Bytes > window/2 && reported < window/8, IsOverloaded: s.excess >= overloadAt,
 	}
 	// Where one node has a backlog many do, so it counts on no spare room. Full blocks take little of it.
 	if a.Backlog = int(float64(expected) * blocksUnderWay); a.IsFull {

@@ -148,6 +148,9 @@ func (w *Window) BlockBytes(failed int, now time.Duration) int {
 // overloadAt is how many full blocks, past or asked for, show that the load does not fit.
 const overloadAt = 2
 
+// IsOverloaded reports whether the load does not fit blocks with some window, as the leader of the open turn sees it.
+func (w *Window) IsOverloaded(window int) bool { return w.Demand/window+w.share.excess >= overloadAt }
+
 // AtOnce is how much of a window a leader may take that starts late, or follows a failed round.
 //
 // While the load fits, a queue is worth a late block, since half blocks would never drain it. In an overload there is always a
@@ -155,7 +158,7 @@ const overloadAt = 2
 //
 // A minority can feign an overload, which leaves that half. Or it can lose its own turn, which buys a few blocks of a size that a quorum has offered.
 func (w *Window) AtOnce(window int) int {
-	if w.Demand/window+w.share.excess >= overloadAt {
+	if w.IsOverloaded(window) {
 		return window / 2
 	}
 	return max(window-int(time.Duration(window)*2*w.Sending(window)/w.Pace.Period()), window/2)

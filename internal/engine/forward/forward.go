@@ -189,6 +189,9 @@ func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []outbox.L
 		return letters, own
 	}
 	aim, copies, left := f.aim(turns, alarm.Now)
+	if f.hasLongQueue() {
+		copies = nil
+	}
 	leaders := slices.Compact(slices.Concat(copies, aim.Leaders))
 	carrier := f.carrierTo(leaders)
 	b := f.batchFor(aim.Height, f.keysOf(aim.Leaders), carrier)
@@ -226,6 +229,12 @@ func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []outbox.L
 		alarm.Set(f.notBefore)
 	}
 	return letters, own
+}
+
+// hasLongQueue reports whether the node has over two blocks' worth to send, or the ledger is overloaded. A leader that is
+// closing its block then has more than it can take, and copies would only make it late.
+func (f *Forwarder) hasLongQueue() bool {
+	return f.allowance.IsOverloaded || f.unsent.Fresh.Bytes() > 3*f.allowance.Share
 }
 
 // ask adds the demands that are due to a batch's leaders.

@@ -98,6 +98,8 @@ func (p *Proposer) moment(h *height.Height, t ahead.Target, start time.Duration)
 	if !p.makesOnlyEmptyBlocks(h) {
 		moment.Window = p.Window.BlockBytes(h.Failed, p.Uptime())
 		moment.Backlog, moment.AtOnce = p.Window.BacklogBytes(moment.Window), p.Window.AtOnce(moment.Window)
+		// In an overload something is always being checked, so every block would wait for it.
+		moment.Checking = moment.Checking && !p.Window.IsOverloaded(moment.Window)
 	}
 	return moment
 }

@@ -29,6 +29,8 @@ type Arrival struct {
 	Forged     bool
 
 	bytes int
+	// aged is how many of Raw came before the current turn.
+	aged int
 	// since is when the oldest of Raw came.
 	since time.Duration
 }
@@ -69,9 +71,7 @@ const (
 
 // Add queues a peer's message, and reports whether there was room.
 func (in *Intake) Add(next Arrival, now time.Duration) bool {
-	for _, raw := range next.Raw {
-		next.bytes += len(raw) + 32
-	}
+	next.bytes = weightOf(next.Raw)
 	var earlier *Arrival
 	total := 0
 	for _, a := range in.queue {
@@ -91,6 +91,13 @@ func (in *Intake) Add(next Arrival, now time.Duration) bool {
 	return true
 }
 
+func weightOf(txs [][]byte) (bytes int) {
+	for _, raw := range txs {
+		bytes += len(raw) + 32
+	}
+	return bytes
+}
+
 // An Appetite says for which kind of transactions a block has more room than it has checked ones.
 type Appetite struct{ Fresh, Backlog bool }
 
@@ -104,6 +111,19 @@ func (a *Arrival) isWanted(appetite Appetite) bool {
 // DropOffers forgets what was forwarded for a block of this node. Its senders turn to the next leader.
 func (in *Intake) DropOffers() {
 	in.queue = slices.DeleteFunc(in.queue, func(a *Arrival) bool { return !a.Adopted })
+}
+
+// AgeOffers is called as a turn begins, and forgets the offers that have waited through the whole of the last one. They
+// have gone to another leader by now, and here would hold room against credit for new ones.
+func (in *Intake) AgeOffers() {
+	for _, a := range in.queue {
+		if !a.Adopted {
+			a.bytes -= weightOf(a.Raw[:a.aged])
+			a.Raw = a.Raw[a.aged:]
+			a.aged = len(a.Raw)
+		}
+	}
+	in.queue = slices.DeleteFunc(in.queue, func(a *Arrival) bool { return len(a.Raw) == 0 })
 }
 
 // FreshBytes returns the size of what waits to be checked, and is no backlog.
@@ -186,6 +206,7 @@ func (in *Intake) takeBatch(share int, appetite Appetite) (batch []*Arrival) {
 		}
 		if taken := *a; count > 0 {
 			taken.Raw, taken.bytes, a.Raw = a.Raw[:count:count], before-a.bytes, a.Raw[count:]
+			a.aged = max(a.aged-count, 0)
 			batch = append(batch, &taken)
 		}
 		return len(a.Raw) == 0

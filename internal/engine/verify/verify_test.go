@@ -83,3 +83,18 @@ func TestWhatWaitsToBeCheckedIsBoundedAndLeavesEveryPeerSomeRoom(t *testing.T) {
 	}
 	require.Less(t, held, queueBytes+21*floorBytes)
 }
+
+func TestAnOfferWaitsForItsCheckThroughOneWholeTurnAtMost(t *testing.T) {
+	var in Intake
+	sender, rider, tx := new(peerset.Peer), new(peerset.Peer), make([]byte, 68)
+	in.Add(Arrival{From: rider, Raw: [][]byte{tx}, Adopted: true, Backlog: true}, 0)
+	in.Add(Arrival{From: sender, Raw: [][]byte{tx, tx, tx}}, 0)
+	in.AgeOffers()
+	in.Add(Arrival{From: sender, Raw: [][]byte{tx, tx}}, 0)
+	require.Equal(t, 5*len(tx), in.OfferedBytes())
+	in.AgeOffers()
+	require.Equal(t, 2*len(tx), in.OfferedBytes())
+	in.AgeOffers()
+	require.Len(t, in.queue, 1)
+	require.True(t, in.queue[0].Adopted, "this node answers for it")
+}
