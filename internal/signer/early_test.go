@@ -73,3 +73,17 @@ func TestARestartAfterAHandOverKeepsTheFinalParent(t *testing.T) {
 	proof.Lock = certifyOn(proof.Binding, heirs, say(chain.KindPrepare, header, 0))
 	b.meets(voteFor(proof, say(chain.KindCommit, header, 0)))
 }
+
+// A quorum of hostile nodes can make a plain and a bound certificate in round 0. If their signers committed the one and
+// stayed locked on the other, round 1 would make that final too.
+func TestARivalOfTheLockInItsOwnRoundIsNotCommitted(t *testing.T) {
+	b, _ := newBench(t)
+	b.commit(1)
+	first, rival := plain(2, "a"), plain(2, "b")
+	bound := after(1)
+	bound.Binding = plain(1, "x").Hash()
+	bound.Lock = certifyOn(bound.Binding, founders, say(chain.KindPrepare, first, 0))
+	b.meets(voteFor(bound, skip(2, 0)))
+	b.refuses(Unproven, voteFor(locked(rival, 0), say(chain.KindCommit, rival, 0)))
+	b.meets(voteFor(bound, say(chain.KindCommit, first, 0)))
+}

@@ -82,8 +82,8 @@ func (c *change) checkLock(s chain.Statement) error {
 			return refuse(Unsafe, "it is locked on another block since round %d", c.Lock.Round)
 		}
 	case certifies(c.Lock):
-	case certifies(c.proof.Lock):
-		// Its lock is of a later round than its position.
+	case certifies(c.proof.Lock) && c.Lock != nil && c.Lock.Round > s.Round:
+		// Only a later lock may stay. Round 0 can have two certificates, a plain one and a bound one.
 		return c.verify(c.proof.Lock)
 	default:
 		return refuse(Unproven, "a commit needs a certificate of its round and block")
