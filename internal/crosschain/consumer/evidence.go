@@ -65,7 +65,12 @@ func (p *progress) recordEvidence(b *ledger.Block, evidence *chain.Evidence) err
 	case p.Outbox.Length-b.Previous.Log.Length >= evidencePerBlock:
 		return errBlockFull
 	}
-	if err := charge.VerifyUnder(b.Rules); err != nil {
+	// The provider may be on older rules than this ledger. Only by granting a gap has it shown that it can check bound prepares.
+	rules := b.Rules
+	if !blockGap.Has(b, struct{}{}) {
+		rules = min(rules, chain.StrictRules)
+	}
+	if err := charge.VerifyUnder(rules); err != nil {
 		return err
 	}
 	if full {

@@ -100,7 +100,7 @@ func (p *progress) takeNews(c *app.Context, update *chain.Update) {
 			}
 		case chain.NoticeBlockGap:
 			if gap, carried := notice.BlockGap(); carried && c.Rules >= chain.ProvenRules {
-				blockGapCell.Set(c, gap)
+				blockGap.Set(c, struct{}{}, gap)
 			}
 		}
 	}

@@ -57,8 +57,8 @@ var (
 	progressCell = app.NewCell[progress]("progress")
 	// stateTermsCell is written only from version 2 of the rules.
 	stateTermsCell = app.NewCell[chain.StateTerms]("state-terms")
-	// blockGapCell is written only once the ledger has had that term.
-	blockGapCell = app.NewCell[chain.Duration]("block-gap")
+	// blockGap has its one entry only once the ledger has had that term.
+	blockGap = app.NewMap[struct{}, chain.Duration]("block-gap")
 )
 
 type role struct{}
@@ -92,7 +92,7 @@ func (role) Start(c *app.Context, genesis *chain.Genesis) (ledger.Outcome, error
 		stateTermsCell.Set(c, genesis.StateTerms)
 	}
 	if genesis.BlockGap > 0 {
-		blockGapCell.Set(c, genesis.BlockGap)
+		blockGap.Set(c, struct{}{}, genesis.BlockGap)
 	}
 	return p.outcome(c, set), nil
 }
@@ -142,7 +142,8 @@ func (role) End(b *ledger.Block) ledger.Outcome {
 }
 
 func (p *progress) outcome(s app.State, nextSigners *chain.Set) ledger.Outcome {
-	return ledger.Outcome{NextSigners: nextSigners, NextProviderHeight: p.P.Height, StateTerms: stateTermsCell.Get(s), BlockGap: blockGapCell.Get(s), Standing: ledger.Standing{
+	gap, _ := blockGap.Get(s, struct{}{})
+	return ledger.Outcome{NextSigners: nextSigners, NextProviderHeight: p.P.Height, StateTerms: stateTermsCell.Get(s), BlockGap: gap, Standing: ledger.Standing{
 		MaturedThrough: p.MaturedThrough, Log: p.Outbox, LeaseEnd: p.leaseEnd(),
 		Retiring: p.Retiring, RetireAt: p.RetireAt, Settings: p.Settings, Terms: p.Terms,
 	}}
