@@ -55,3 +55,7 @@ many packets as a block. [Counting the messages on one machine](skip-storms.md) 
 
 Do 150 machines of two cores now keep their pace and shed load, with 13 ledgers at 2,000 tx/s? [Congestion control](congestion-control.md) was built for this. One machine shows it for 30 limited validators and one ledger,
 but the collapse came from messages that grow with the set, and from 13 ledgers that share the cores. So it needs 150 machines, for one calm minute of the wide exam.
+
+They keep their pace. In one run of `8ba962d0`, on AMD EPYC (family 25) with AVX-512, the ledgers made 0.87 to 0.98 blocks a second, and the longest gap was 3.6 s. The three audits passed.
+Of a minute's 1,560,000 transactions, 72% were saved, from 54% to nearly all on different ledgers. That counts what clients sent again after the load had ended, so it is no sustained rate. The rest were refused until they expired.
+The median wait was 7 to 58 s. So two cores are still too few for this load, but they no longer collapse: release 0.2.0 made 0.07 blocks a second on its worst ledger, and saved 30%.
