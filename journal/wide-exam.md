@@ -132,3 +132,6 @@ where A and C had 1,319 and 1,335.
 The median ledger stayed under 2 s in every phase, for the first time, and the worst ledger did in only two. The needless snapshots are gone: as the one-way cut healed, the busiest validator sent 87 Mbit/s, against 293.
 The quick ledger's calm p50 was 419 ms, and its p99 739 ms in region A, 1,743 in B and 671 in C. It made 6.7 blocks a second. Its slowest blocks were the far leader's, and each waited about 220 ms for its last part.
 So this run shows no gain from early votes, and cannot separate them from the machines.
+
+Quick ledgers then learnt to give way sooner on full machines, and an overloaded leader is sent fewer copies. The release's figures must be of that code, and the second question is still open. So the exam is held once more,
+and both runs are reported, whatever machines it gets.
