@@ -150,3 +150,8 @@ Two older changes were questioned, and both follow a decision about the product:
 
 Three tests of `client` demanded a refusal from `Send`, which holds only if no node is 200 ms late. They now send again, up to ten times, if the call was undecided and took at least that long.
 An undecided call that was quicker still fails, and so does a client that never reports the refusal. Each assertion on the refusal is the same.
+
+## A planted bug that only luck had caught
+
+The bug "attendance is the parent's" checks a turn's attendance against the wrong set. Only random seeds had caught it, and after some changes to the timing of quick blocks none did.
+`TestAQuickLedgerEndsTheFirstTurnOfANewSetInItsFirstRound` now plays that case on purpose: a validator leaves, and the new set's first block is a quick one. It fails with the bug. No other test changed.

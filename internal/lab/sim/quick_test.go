@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/lab/schedule"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/disk/memdisk"
@@ -213,6 +214,21 @@ func TestADistantOrSlowValidatorKeepsUpWithQuickBlocksAndAttends(t *testing.T) {
 			require.GreaterOrEqual(t, attended, 12)
 		})
 	}
+}
+
+// A turn's attendance is that of the last full block, whose set may have other seats than that of the quick blocks since.
+func TestAQuickLedgerEndsTheFirstTurnOfANewSetInItsFirstRound(t *testing.T) {
+	t.Parallel()
+	s, c, _ := newBusyScript(t, quickPlan(5))
+	leaver := s.validators[0]
+	leave := provider.Undelegate.With(provider.StakeChange{Validator: leaver.name, Amount: ownStake})
+	s.submit(s.sign(s.provider(), leaver.name, "", chain.Minute, leave))
+	s.await("the new set signs a block", func() bool { return c.newest().signers.Len() == 4 })
+	first := c.newest()
+	require.True(t, first.isQuick())
+	require.Equal(t, 5, first.lastFull().signers.Len())
+	s.turns(c, 1)
+	require.Zero(t, c.fullBlock(first.turn).Certificate.Round)
 }
 
 func TestAWipedValidatorRejoinsAQuickLedgerFromASnapshot(t *testing.T) {
