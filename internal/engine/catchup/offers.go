@@ -32,6 +32,9 @@ func (c *chase) lose(spent, now time.Duration) {
 	c.resumeAt, c.lost = now+c.lost, min(2*c.lost+spent, longestPause)
 }
 
+// rest gives blocks the link for as long as a download has had it.
+func (c *chase) rest(spent, now time.Duration) { c.resumeAt = now + spent }
+
 // chooseSnapshot returns a restore of a height that is worth jumping to, or nil. It goes by the weight of the
 // validators whose offers have not failed. Without any, the sources take turns, so that no number of
 // false offers can hide a true one.

@@ -86,7 +86,10 @@ func (s *Sync) endRestore(head *ledger.Head, now time.Duration) {
 	switch r := s.restore; {
 	case r == nil:
 	case r.height <= head.Height, r.stuckAfter != nil && *r.stuckAfter < head.Height:
-		s.restore = nil
+		if s.restore = nil; r.gathering && r.stuckAfter == nil {
+			// Blocks have proved the quicker way, even with only a share of the link.
+			s.chase.rest(now-r.startedAt, now)
+		}
 	case now >= s.stuckAt(r):
 		for _, from := range s.asker.sources {
 			if holdsSnapshot(r.height)(from) && (r.sponsor == nil || r.sponsor == from) && (slices.Contains(r.helpers, from) || len(r.helpers) == 0) {
@@ -289,7 +292,7 @@ func (s *Sync) gather() (Found, error) {
 	s.restore, s.download, s.blocksResumeAt, s.chase = nil, nil, 0, chase{}
 	if d.pages != nil {
 		// On a slow link the ledger is by now so far ahead that another jump would seem worth it, and so on for ever.
-		s.chase.resumeAt = now + (now - r.startedAt)
+		s.chase.rest(now-r.startedAt, now)
 	}
 	d.remove()
 	defer d.dropPages()

@@ -88,3 +88,18 @@ func TestALargerStateHasTheLinkToItselfForLongerButNotForEver(t *testing.T) {
 		require.InDelta(t, wait, l.now, float64(time.Second))
 	}
 }
+
+func TestBlocksThatHaveOvertakenADownloadKeepTheLinkForAsLongAgain(t *testing.T) {
+	h := steadyHistory(t, 6).withChunks(t, 60)
+	link := &downlink{bytesPerSecond: chunkBytes}
+	l := behindDownlink(t, h, 4, 1, link)
+	l.OnStatus(peer.ID{}, &wire.Status{Snapshots: []uint64{h.top()}}, 1000)
+	l.runUntil(30*time.Second, link.carry, l.isLevel)
+	require.NotNil(t, l.download)
+
+	// On a slow link, each newer snapshot would else starve the blocks until they overtook that one too.
+	l.head = h.heads[h.top()]
+	l.OnStatus(peer.ID{}, &wire.Status{Snapshots: []uint64{h.top() + 300}}, 1000)
+	require.True(t, l.runUntil(time.Minute, idle, func() bool { return l.restore != nil && l.restore.height > h.top() }))
+	require.InDelta(t, time.Minute, l.now, float64(time.Second))
+}
