@@ -135,3 +135,12 @@ So this run shows no gain from early votes, and cannot separate them from the ma
 
 Quick ledgers then learnt to give way sooner on full machines, and an overloaded leader is sent fewer copies. The release's figures must be of that code, and the second question is still open. So the exam is held once more,
 and both runs are reported, whatever machines it gets.
+
+That run, at `f4dcf504`, had AMD EPYC machines of family 26, of which one was short of processor time. Every transaction was saved, and the audits passed. [The manual](../docs/performance.md#13-ledgers-at-2000-txs-each) has its table.
+The median ledger stayed within 1,823 ms in every phase, and the worst ledger missed 2 s in four: the freeze by 15 ms, the one-way cut (2,463), its healing (2,207), and the cut between two regions (4,047).
+That last miss is all in region C, on a ledger whose blocks were on time, as in the second run. Its cause is still unknown.
+
+## Do early votes lose among 150?
+
+The quick ledger's calm p50 was 347 and 357 ms in the two runs before early votes, and 419 and 417 ms in the two with them. Each run had other machines. Among 50 validators on one machine they gain, and 150 fill it.
+So only 150 machines can compare the builds in turn, each for a calm half minute.
