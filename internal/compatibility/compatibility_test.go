@@ -57,10 +57,17 @@ var keptWhenStrict = map[string][]string{"provider": {"downtime_report", "onset_
 // releases has the version of the rules that each archive's ledgers run.
 var releases = map[string]uint32{
 	"0.1.0": chain.FirstRules, "segment-2": chain.FirstRules, "rules-2": chain.AssetRules, "0.2.0": chain.FairRules, "0.3.0": chain.StrictRules,
+	"0.4.0": chain.ProvenRules,
 }
 
 // rulesOf takes a test that eachRelease runs.
-func rulesOf(t *testing.T) uint32 { return releases[strings.Split(t.Name(), "/")[1]] }
+func rulesOf(t *testing.T) uint32 {
+	names := strings.Split(t.Name(), "/")
+	return releases[names[slices.IndexFunc(names, func(name string) bool { return releases[name] != 0 })]]
+}
+
+// hasSigner reports whether the test's release kept its votes in a signer's record.
+func hasSigner(t *testing.T) bool { return rulesOf(t) >= chain.ProvenRules }
 
 func eachRelease(t *testing.T, test func(*testing.T, home.Home)) {
 	archives, err := filepath.Glob("testdata/*.tar.gz")
@@ -264,6 +271,9 @@ func addBlock(t *testing.T, machine *ledger.Machine, offer ledger.Offer) {
 // contents names the kinds of a block's deliveries, reports and events.
 func contents(t *testing.T, executed *ledger.Executed) (kinds []string) {
 	for _, delivery := range executed.Body.Deliveries {
+		if delivery.IsNonceMark() {
+			continue
+		}
 		if delivery.Packet != nil {
 			kinds = slices.Concat(kinds, []string{"packet"}, reportsIn(t, delivery.Packet))
 		} else {
@@ -311,7 +321,7 @@ func TestAKeptRetiredLedgerIsStillClosedAtItsLastState(t *testing.T) {
 		last, err := supervisor.ReadLastState(h, genesis.Domain)
 		require.NoError(t, err)
 		closings := node.GatheredClosings(validator.Node(h, genesis).Dir, last.Header.Hash())
-		require.NotEmpty(t, closings)
+		require.Equal(t, rulesOf(t) == chain.StrictRules, len(closings) > 0, "under later rules the provider gathers them")
 		for _, closing := range closings {
 			require.True(t, closing.Key.Verify(chain.ClosingDigest(genesis.Domain, last.Header.Hash()), closing.Signature))
 		}
@@ -324,7 +334,9 @@ func TestAKeptRetiredLedgerIsStillClosedAtItsLastState(t *testing.T) {
 // A node survives damage by cutting a file short, so opening without an error proves too little.
 func TestANodeOpensAKeptFolderWhole(t *testing.T) {
 	eachLedger(t, func(t *testing.T, config engine.Config) {
-		require.NoError(t, config.Disk.Rename(voted.OldFileName, voted.FileName))
+		if !hasSigner(t) {
+			require.NoError(t, config.Disk.Rename(voted.OldFileName, voted.FileName))
+		}
 		before := sizes(t, config.Disk)
 		var warnings strings.Builder
 		world := &isolation{}

@@ -32,8 +32,12 @@ type keptNode struct {
 	data, marker string
 }
 
+// eachKeptNode is for the releases from before the signer.
 func eachKeptNode(t *testing.T, test func(*testing.T, keptNode)) {
 	eachRelease(t, func(t *testing.T, h home.Home) {
+		if hasSigner(t) {
+			return
+		}
 		validator, err := supervisor.LoadConfig(h)
 		require.NoError(t, err)
 		geneses, err := h.Ledgers()
@@ -81,6 +85,22 @@ func (n keptNode) lastBlock() chain.Header {
 	require.NoError(n.t, blocks.Close())
 	require.NoError(n.t, dir.Close())
 	return last.Header
+}
+
+func TestAKeptSignersRecordStillOpens(t *testing.T) {
+	eachRelease(t, func(t *testing.T, h home.Home) {
+		if !hasSigner(t) {
+			return
+		}
+		validator, err := supervisor.LoadConfig(h)
+		require.NoError(t, err)
+		geneses, err := h.Ledgers()
+		require.NoError(t, err)
+		for _, genesis := range geneses {
+			n := keptNode{t: t, home: h, genesis: genesis, data: validator.Node(h, genesis).Dir}
+			require.GreaterOrEqual(t, n.start().Position.Height, n.lastBlock().Height, genesis.Name)
+		}
+	})
 }
 
 func TestAKeptHomeBringsItsVotesLockAndClosingToTheSigner(t *testing.T) {
