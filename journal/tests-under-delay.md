@@ -61,6 +61,7 @@ and random ones or all at once every few seconds. These failed:
 - **A flood of half-sent requests delays honest callers on the same host.** With no injected delay, 15 of 50 waited 4 to 9 s and the rest under 1 s.
   The lobby serves both ends of a host's line, and the flood's new connections push a caller into the middle. With delays, one caller gave up
   after 25 s, and `TestNoFloodTakesMuchMoreThanTheBudgetOrShutsOutAnHonestCaller` failed. Nothing was changed.
+  Without injected delays, at a load of about 350 on 32 cores, that test passed 3 runs of 3, and its honest caller waited about 1 s at most.
 - **Starvation.** With several suites at once on four cores, at a load of 100 to 280, about 25 more tests failed. Most ran into the client's patience of 10 s.
   The rest were not traced. The full checks are far lighter than that on 32 cores, so the cure was to flatten their peak:
   the packages that only compute now run under `nice`, and the sandbox's fuzzer has four workers. What that gains was not measured.
