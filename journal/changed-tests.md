@@ -155,3 +155,11 @@ An undecided call that was quicker still fails, and so does a client that never 
 
 The bug "attendance is the parent's" checks a turn's attendance against the wrong set. Only random seeds had caught it, and after some changes to the timing of quick blocks none did.
 `TestAQuickLedgerEndsTheFirstTurnOfANewSetInItsFirstRound` now plays that case on purpose: a validator leaves, and the new set's first block is a quick one. It fails with the bug. No other test changed.
+
+## Short deadlines in TypeScript
+
+"Calls with short deadlines are served while the provider is frozen" gave each call 100 ms, so that no proof of standing could fit. But the rest of the call had to fit too, and that was an assertion on speed.
+In six full runs it took 2 to 62 s, and failed at its limit of 60. The test now holds each proof back until the call that asked for it has given up, and the deadline doubles from 100 ms to 2 s.
+So no proof fits on any machine, which the old test only assumed. It takes 2 s.
+
+In the same run the test of a page on a thin link took 23 s and not 7, and the client asked for too many copies. That test is unchanged. The full checks now run the TypeScript tests before the Go tests that start devnets.

@@ -112,9 +112,19 @@ test("calls with short deadlines are served while the provider is frozen", async
       (await client.ledger(1)).events({ account, after: `${receipt.height}:0@1`, signal }).next(),
   ];
   for (const call of calls) {
-    const client = withFrozenProvider();
-    // No proof fits in half a block's interval.
-    await eventually(`${call} is served`, () => call(client, AbortSignal.timeout(100)).then(Boolean, () => false));
+    // No proof arrives before the deadline of the call that asked for it, so only an earlier call's proof can serve one.
+    let [withinMs, deadline] = [50, Promise.resolve<unknown>(undefined)];
+    const client = through(async ({ name, ledger, init, pass }) => {
+      if (ledger === 0) return silence(init);
+      return (await Promise.all([pass(), name === "GetStanding" && deadline]))[0];
+    });
+    await eventually(`${call} is served`, () => {
+      // A busy machine needs longer for the rest of the call.
+      withinMs = Math.min(2 * withinMs, 2000);
+      const caller = new AbortController();
+      deadline = sleep(withinMs).then(() => caller.abort());
+      return call(client, caller.signal).then(Boolean, () => false);
+    });
   }
 });
 
