@@ -25,9 +25,10 @@ func (v *Voter) EarlyParent(h *height.Height, leader int) *ledger.Head {
 	if v.Seat.Pen.IsUnderWay(v.early.Statement) {
 		return nil
 	}
-	// The child's parts are checked, and its votes addressed, with the set of h.
-	parent, set := result.Head(), h.Set.Hash()
-	if parent.Binding() == (chain.Hash{}) || parent.NextSigners.Hash() != set || h.Parent.FullSigners() == nil || h.Parent.FullSigners().Hash() != set ||
+	// The child's parts are checked, and its votes addressed, with the set of h. Any attendance in it is checked as if it
+	// were in the block of h, which comes to the same within a turn.
+	parent, set, attends := result.Head(), h.Set.Hash(), h.Parent.FullSigners()
+	if parent.Binding() == (chain.Hash{}) || parent.NextSigners.Hash() != set || attends == nil || !parent.IsQuick() && attends.Hash() != set ||
 		parent.Schedule(0).Leader(0) != leader {
 		return nil
 	}

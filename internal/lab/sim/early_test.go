@@ -181,3 +181,22 @@ func TestAnEarlyVoteThatIsSlowToFlushStillLeaves(t *testing.T) {
 		require.True(t, sent[height], "the prepare of height %d was signed and never sent", height)
 	}
 }
+
+// Leaders count on early votes, so without them a distant one's blocks would queue.
+func TestEarlyVotesGoOnInATurnThatHasANewSet(t *testing.T) {
+	t.Parallel()
+	p := earlyPlan(0)
+	for i := range p.validators {
+		p.validators[i].ceiling = 2 * ownStake
+	}
+	s, c, _ := newBusyScript(t, p)
+	s.every(200*time.Millisecond, s.changeStake)
+	underNewSets := 0
+	for range 60 {
+		s.nextEarlyVote(c.nodes[0])
+		if newest := c.newest(); newest.isQuick() && newest.Header.Signers != newest.lastFull().Header.Signers {
+			underNewSets++
+		}
+	}
+	require.Greater(t, underNewSets, 5)
+}
