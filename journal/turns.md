@@ -1,6 +1,6 @@
 # Turns: quick blocks without early votes
 
-[Early votes](early-votes.md) have since been built.
+[Early votes](early-votes.md) have since been built. That entry also has the newer figures for faults and overload.
 
 [The manual](../docs/quick-blocks.md) says how quick blocks work. [An earlier entry](quick-blocks.md) designed them in two steps, turns and then early votes. This one says why only the first was built, and what took the place of the second.
 

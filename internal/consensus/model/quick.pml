@@ -1,6 +1,6 @@
 /*
- * Prepares on parents that are not final yet: rules Q2 to Q5 and Q8 of journal/quick-blocks.md. That is a design,
- * which the code does not have. Both models include this file, and with AHEAD at 0 it adds no step.
+ * Prepares on parents that are not final yet: rules Q2 to Q5 and Q8 of journal/quick-blocks.md. The code goes
+ * one height ahead. Both models include this file, and with AHEAD at 0 it adds no step.
  */
 
 #if AHEAD > 3 || HEIGHTS > 6
