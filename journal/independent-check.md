@@ -326,3 +326,99 @@ busy disk: on a disk in memory, the same program caught up from the same height 
 
 It does not check torn writes or a drive's own cache, delay on links, wrong clocks, leaders that lie, a checkpoint's expiry, retirement, the TypeScript client, or the full size.
 Nor does it check shares of turns, a client's proofs, the pace of a commission's rise, how soon fees are shared, or a vote that shortens a period.
+
+## Release 0.4.0
+
+A model that wrote none of the code listed the promises from the manual again, and extended an earlier recorder and judge in Python to this release's features. They are not in the repository.
+The recorder signs its own transactions, and the judge runs no code of Harbor's. **No ledger forked, lost a saved transaction, gave a false value or punished an honest validator.**
+Three of the judge's 34 checks fired, and each asked for more than the manual promises. [They are described below](#what-fired).
+
+### The network
+
+Five to seven validators run four ledgers as real processes, on five cores of a busy machine. A tunnel delays each link by 10 to 40 ms one way, so that leaders send ahead and validators vote early.
+
+| Feature | In every run, unless noted |
+| --- | --- |
+| Quick blocks | All three consumers, at a gap of 30 to 70 ms. In three runs, votes change the gap or switch it off |
+| A module with an issued currency | Brightwater. The module is upgraded under faults. The issuer mints, burns, freezes, pauses and allows |
+| Shared accounts | One on each ledger. Five officers and three session keys keep trying, with or without the right, while its keys change |
+| Remote signers | One to three validators have one, and one or two of those also have a standby host |
+| A paged state | Quill has 3.4 million accounts in runs 1, 3 and 4 |
+
+Clients send about 200 transactions a second, with bursts, and send many of them again to other nodes. Faults overlap, at one every 4 to 6 s:
+
+- Nodes, hosts and signers are killed or frozen, singly and all at once.
+- Their disks are wiped, rolled back or restored from copies. Only one is lost at a time, except in run 3, which restores three validators together.
+- nftables drops packets on links, in one direction or both, and between a host and its signer. Relays stop until consumers halt.
+- Keys rotate, and one validator double-signs on several ledgers, except in run 3. Runs 1, 2, 4 and 5 end by retiring Brightwater under load.
+
+### The runs
+
+Each ran once. Runs 4 and 5 follow the two last changes to nodes.
+
+| Run | Commit | Seed | Stress on | Faults | Blocks | Of those, quick | Saved transactions |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `b735652a` | 5501 | The most kinds of fault, and downtime | 59 | 3,893 | 2,559 | 45,829 |
+| 2 | `b735652a` | 5503 | Halts and signers, in a set of four | 44 | 2,625 | 1,675 | 29,927 |
+| 3 | `b735652a` | 5505 | Several restores at once | 31 | 4,548 | 1,859 | 36,579 |
+| 4 | `8e70d78a` | 5509 | Wipes, after which nodes fetch states | 38 | 4,583 | 1,842 | 34,390 |
+| 5 | `13399e2d` | 5511 | Stake that moves four times a second | 49 | 2,929 | 1,837 | 35,262 |
+
+Run 5 was built just before its commit was rebased, from the same code for nodes. Seven trial runs on earlier commits, with 270 faults, found no bug either.
+
+| Promise | Looked at, in the five runs | Found |
+| --- | --- | --- |
+| One block at each height, under a quorum | 18,578 blocks, as every node holds them | Held |
+| Saved stays saved, once | 220,039 receipts | Held |
+| A final status is true | 26,154 statuses | Held |
+| An answer is true at its height | 34,557 answers | Held |
+| An answer lacks at most three blocks, as of 5 s ago | The same | Held |
+| Updates in order, or a halt; power equals stake | Every block | Held |
+| No early release | 414 payouts | Held |
+| One exact penalty, and none for the honest | 4 double-signers, and 1 absent validator | Held |
+| A transfer ends once, in order | 9,550 transfers | Held |
+| Only its keys, or a session within its budget, act for an account | 12,388 transactions of shared accounts | Held |
+| Only the issuer mints, up to the cap, and frozen funds stay | Every movement of that currency | Held |
+| A quick block takes no packet and changes no set | 9,772 quick blocks | Held |
+| The provider records a retired ledger's true end | 4 retirements | Held |
+| Events and history are complete, a batch pays each row once, and fees reach the pool | Readers and batches that are killed | Held |
+| A fault costs only time | With an untouched quorum, the longest wait for a block was 5.5 s | Held |
+
+`harbor-lab audit` passed after each run. At `b735652a`, `harbor-lab witness --seed 5507 --block-gap 70ms` passed its 16 checks, over 6,805 blocks and 72,386 receipts.
+
+Of 52 lies that were planted in the record of run 1, the judge caught 51. The other changed a delegation to the standby before its first seat, which shows the judge that validator's founding stake.
+The same lie about a seated validator is caught.
+
+These were tried apart from the record:
+
+| Trial | Commit | Result |
+| --- | --- | --- |
+| Eight kinds of false evidence, such as prepares on a parent that never became final | `8e70d78a` | All refused. Two prepares on the final parent gave one slash |
+| A double-sign that nobody reports, on a ledger with a gap and on one without | `8e70d78a` | The nodes noticed both |
+| 24 quick ledgers halt under load, lose a node for a moment, and are retired while halted | `982d8572` | Each was closed at the block that all its nodes hold |
+| 45,000 tx/s on a quick ledger, while each validator freezes in turn | `8e70d78a` | Too much for the five cores: 961,277 of 1,125,000 were saved. The audit found no violation |
+
+### What fired
+
+| Check | What happened | Why no promise was broken |
+| --- | --- | --- |
+| No answer is from a block that was overtaken 5 s before | Once, in run 1. A partition had stalled a ledger at block 418 for 19 s. Just after it ended, a standby answered from block 415 | The answer was true at its height, and [a node may lack three blocks](../docs/consensus.md#when-a-node-is-cut-off). The check is unchanged and still fires. The manual's bound was added beside it |
+| `fee_too_low` is only for a sender without funds | 25 times, in runs 2 and 3 | The judge looked eight blocks back from the answer's height, which is taken after the wait for receipts. Each sender was without funds when its call began. The judge now starts from the node's last reported height |
+| A node with new blocks does not claim for 6 s to be catching up | For one node in run 2 | It was cut off from every validator, and got late blocks through a follower. Such a node must refuse, and only that case is now excused |
+
+The last two were corrected after the runs, and the same records were judged again. The trial runs had shown five more mistakes of the judge:
+
+- Fees move while a currency is paused.
+- A freeze from another ledger takes effect after that block's transactions.
+- A return to a retired ledger waits for its successor.
+- A transaction with two flaws may be refused for either.
+- One planted lie changed an event that moves nothing.
+
+### Not covered
+
+- A kill keeps the page cache, so nothing here tests a flush. No disk is damaged or full, and no clock is wrong.
+- No validator lies, apart from the double-signs. An honest leader seldom makes two blocks for one round, so the rules for early votes after a lost record rest mostly on the simulator.
+- Whether a transaction that was accepted in a flood is saved. The record checks that only at its own load, and for nodes that no fault has hit.
+- The bound of two blocks that become final during a halt. The judge goes by the times in blocks.
+- Passkeys, proposals, invitations and a takeover, which were only tried by hand.
+- Proofs of state, each staker's share of the rewards, shares of turns, pruning, the upgrade from 0.3.0, a checkpoint's expiry, the TypeScript client, and the full size.
