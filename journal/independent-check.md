@@ -406,13 +406,13 @@ These were tried apart from the record:
 | `fee_too_low` is only for a sender without funds | 25 times, in runs 2 and 3 | The judge looked eight blocks back from the answer's height, which is taken after the wait for receipts. Each sender was without funds when its call began. The judge now starts from the node's last reported height |
 | A node with new blocks does not claim for 6 s to be catching up | For one node in run 2 | It was cut off from every validator, and got late blocks through a follower. Such a node must refuse, and only that case is now excused |
 
-The last two were corrected after the runs, and the same records were judged again. The trial runs had shown five more mistakes of the judge:
+The last two were corrected after the runs, and the same records were judged again. Nobody else has checked those corrections. The trial runs had shown five more mistakes of the judge:
 
 - Fees move while a currency is paused.
 - A freeze from another ledger takes effect after that block's transactions.
 - A return to a retired ledger waits for its successor.
 - A transaction with two flaws may be refused for either.
-- One planted lie changed an event that moves nothing.
+- One planted lie was aimed badly, and was caught once it changed a plain payment.
 
 ### Not covered
 
