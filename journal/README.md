@@ -58,6 +58,7 @@ Each entry records a problem, what was tried, and why one option won. It describ
 | [congestion-control](congestion-control.md) | Leaders grant credit for forwards, so an overloaded ledger keeps its pace and refuses the excess |
 | [accepted-is-saved](accepted-is-saved.md) | Each entry node has a share of every block, and refuses what might expire in its queue |
 | [draining-a-queue](draining-a-queue.md) | A late leader takes a whole block unless the ledger is overloaded, and a full node refuses cheaply |
+| [sparing-the-leader](sparing-the-leader.md) | An overloaded leader gets no copies and forgets stale offers. It also says which goals for congestion were met |
 | [reads-yield](reads-yield.md) | Calls start one at a time, behind the node's own work |
 | [ask-one-peer](ask-one-peer.md) | A missing part is asked of one peer at a time, and on a thin link of nobody |
 | [bounded-recovery](bounded-recovery.md) | Dead leaders are skipped early and blocks are bounded, so a fault costs one short delay |
