@@ -5,7 +5,65 @@
 [A state in pages](paged-state.md) worked within one process, but no ledger of that size could be started. A wiped node would have run up to 19,200 blocks
 after its snapshot. One damaged page rebuilt them all. A block of cold reads could take a minute. Launch, export and the audit held the whole state in memory.
 
-## Measured
+## The aims, and where each stands
+
+These runs had four validators on a virtual machine with 32 AMD EPYC cores (Zen 3), beside two or more other networks. A figure is the worst node's.
+Most are from before the limits of memory moved, as told below. A second run afterwards gave the same p99, and the higher count of cores.
+
+| Aim at 100 million accounts | Figure | |
+| --- | --- | --- |
+| p99 within 5% of a million accounts' | 1,047 to 1,055 ms in four spans, against 1,039 | Met |
+| 768 MiB | 367 at first, and 657 at 10,000 tx/s. A lone validator with its deltas about full peaked at 696 under uniform 10,000 tx/s, and at 640 under 2,000 Zipf afterwards | Met |
+| 1 GiB while it syncs or exports | 660 for a wiped node that ran blocks, and 320 early in an export | Met in those. Serving a sync with full deltas is untried |
+| 0.15 cores | 0.23 to 0.29, and 0.18 to 0.19 on a Zen 5 | **Missed** |
+| 50 GB of state a day | 38 in the benchmark, about 43 at the device, and 7 for snapshots | At the limit. No real node ran long enough |
+| Signing 5 s after a kill | 3.6 s | Met |
+| Signing 3 minutes after a wipe | 153 s after running 645 blocks, and 66 s after 324 | Met for those. A whole download is untimed |
+| 10,000 tx/s within a p99 of 2 s | 1,183 ms for 180 s, with all saved | Met |
+| A million accounts at most 10% dearer than 0.3 | Three runs in turn: a mean of 0.1004 cores before and 0.1007 now, and 180 MiB against 188 | Met |
+
+| | 1 million | 10 million | 100 million |
+| --- | --- | --- | --- |
+| Making the first state | 16 s, 420 MiB | 56 s, 877 MiB | 248 s, 839 MiB |
+| First start, s | 0.8 | 5.7 | 50 |
+| Zipf: p99, ms | 1,039 | 1,151 | 1,055 |
+| Zipf: cores | 0.11 | 0.19 | 0.25 |
+| Zipf: GB a day with the log, in the first minutes | 22 | 32 | 40 |
+| Uniform: p99, ms | 1,047 | 1,087 | 1,159 |
+| Uniform: cores | 0.13 | 0.39 | 0.60 |
+| Uniform: MiB | 220 | 313 | 465 |
+| Uniform: GB a day with the log, over 40 s | 120, with a snapshot | 64 | 73 |
+| A damaged page, until signing, s | | 8 | 40 |
+| A wipe, until signing, s | 4.4 | 23 | 153 |
+| A node's folder at the end, MiB | 110 | 407 | 3,308 |
+
+An audit at 100 million took 382 s and 380 MiB and found no violation, while the nodes peaked at 394 MiB.
+
+On five busy cores at 10 million, a launch from an export saved its first payment after 59 s, and one from CSV files after 81 s with 392 MiB.
+A takeover took 78 s after an export of 77 s, and no command passed 174 MiB. **Neither was tried at 100 million:** a takeover by four validators needs about 90 GB on one disk.
+
+With 3.5 million accounts, a wiped new node fetched the state from three of release 0.3, and a wiped node of 0.3 fetched a checkpoint from new ones.
+
+### What those runs changed
+
+| Found | Change | By itself |
+| --- | --- | --- |
+| Once the deltas filled, 16,000 blocks wrote 661 KB each, or 72 GB a day with snapshots. The estimate had been 42 | The deltas have 144 MiB in place of 112, and the cache 192 in place of 224. Snapshots are half as frequent | 438 KB over 24,000 blocks. That run also opened 200 accounts a block, as the load does, and not 400. The smaller cache costs 5% more processor time |
+| A server took 1.5 ms of processor time for a chunk, but rested as if its waits were work too. Three gave 120 chunks a second | A chunk counts for at most 2 ms | With answers of 8 ms, a test's server gives 111 a second in place of 32 |
+| After 10 s a wiped node ran old blocks beside its download | Chunks have the link for as long as the state takes at 200 Mbit/s. A jump is worth 550 turns, not 1,100 | Not timed |
+| Hashing was 22 of the 35 s of an import, on one thread | Pages are hashed on several threads, about 90 at a time | No gain shown: 50 s for four nodes at once, against 50 to 66 |
+| Admission hashed a page for each cold sender | It checks only the checksum. The block still checks the hash | At most 0.007 cores by the profile, which is within the noise |
+| At 10 Mbit/s and 10 million accounts, blocks overtook the download. The node then began the next snapshot, which starved them again | Blocks that overtake a download keep the link for as long again | Still behind after 400 s before, and signing after 311 s now |
+
+On a Zen 5, a profile of 0.167 cores had 0.041 in loading pages, 0.022 in checkpoints, 0.017 in admission's reads and 0.013 in hashing paths.
+The kernel's reads were over 0.026 of that. Hashing a page without building a trie might save 0.007, and SHA-256 in sixteen lanes 0.009 with AVX-512.
+Both together would still miss 0.15, so neither was built.
+
+A page cannot be mended before peers offer their first checkpoint, at turn 263. The node then rebuilt all its pages, and signed after 144 s.
+
+The sections below give the earlier runs, and the design.
+
+## The first runs
 
 `scripts/large-state.sh` runs four validators on one AMD EPYC virtual machine with 32 cores and one disk. It drops their pages from the system's cache about every second.
 A tenth of all payments open an account. Each figure is from one run, and a range is over its four nodes.
@@ -29,9 +87,9 @@ An export took 220 s, while p99 stayed at 1,047 ms. In its first 90 s no node pa
 
 A million accounts cost what they did in release 0.3. With both networks running at once, for three spans of 30 s, a node took 0.098 cores before and 0.099 now.
 
-**The aim of 3 minutes after a wipe is missed.** On a ledger of 270 blocks a wiped node signed after 97 s, with a peak of 593 MiB, but only because it ran those blocks.
+**These runs missed the aim of 3 minutes after a wipe.** On a ledger of 270 blocks a wiped node signed after 97 s, with a peak of 593 MiB, but only because it ran those blocks.
 A second run was built to jump sooner and to run no block meanwhile. It loaded its first state for 50 s, and then fetched 85 chunks a second. The run ended at 71%.
-The whole download would have taken 150 s, and the blocks since about 40 more. The link was a fifth full, and what limits the rate has not been traced.
+The whole download would have taken 150 s, and the blocks since about 40 more. The link was a fifth full, because servers rested for their waits.
 
 A slow link was tried at a smaller scale, with the same change and ten blocks a second. 3.3 million accounts crossed 10 Mbit/s in 116 s, which is four periods of offers,
 and the node signed after 184 s. A hundred million on 100 Mbit/s would take one period, and are untried.
@@ -127,7 +185,7 @@ Chosen addresses cannot force tiny pages, because pages are cut from the leaves 
 
 There is one tree, but two ways to save it. A million accounts cost 3 ms a Zipf block in memory and 10 in pages, and 6 against 19 with uniform traffic.
 Those 7 to 13 ms are 6 to 12% of a node, against a limit of 10. A snapshot is also the only copy that shares no file with the pages, and the only one that release 0.3 reads.
-At 100 million it costs 15 GB a day.
+At 100 million it costs 7 GB a day.
 
 ## What came and went
 
@@ -138,7 +196,8 @@ The thresholds that came are the period of offers, how long requests can hold on
 ## What is left
 
 - A wiped node loads its first state, for about 50 s, before it asks for a newer one.
-- Downloads reach a fifth of 1 Gbit/s. A server gives a quarter of its time, and counts its waits for the disk.
-- A wiped node also runs old blocks while it downloads, which takes a share of a slow link.
+- A whole download, a launch and a takeover at 100 million are untimed.
+- A reader hashes each entry twice, once in its chunk and once in its page.
+- A node with `--index` copies the first state into temporary pages at each start.
 - A standby's takeover waits for a checkpoint that is being written.
 - A run of hours, with the deltas full and a snapshot being written.
