@@ -53,21 +53,22 @@ Release 0.3.0 ran in turn or side by side. Where it has one figure, it ran once.
 | Full links, 13,000 offered for 40 s: blocks a second | 0.9 | 0.12 | 1.00 three times | Met |
 | Full machines, 16,000 offered for 40 s | 0.9 | 0.60 | 0.99, 1.01, 0.99 | Met |
 | A busy host where a fifth restart | 0.9 | 0.55 | 0.78, 0.80, 0.69 | **Missed** |
-| A busy host with a blackout of a second | 0.9 | 0.83 to 0.98, earlier | 0.98 and 1.00, earlier | Not run on this code |
+| A busy host with a blackout of a second | 0.9 | 0.83 to 0.98, earlier | 0.90, in one run | Barely met |
 | Links, offered three times their capacity of about 2,600 | 90% | Collapses | 2,287 to 2,651; mean 94% | Met |
 | Links, ten times | 90% | Collapses | 2,213 to 2,617; mean 96% | Met |
 | Machines, three times their capacity of at most 3,850 | 90% | 1,157 to 3,847; mean 73% | 3,361 to 3,474; mean 88% | **Missed** |
 | Machines, ten times | 90% | 778 to 1,936, earlier | 2,143 to 3,105; mean 73% | **Missed** |
 | 150 simulated validators on 30 Mbit/s, 60,000 offered: blocks a second | 0.9 | | 1.00 | Met, by one seed |
 | 150 simulated validators on 0.12 core, 10,000 offered | 0.9 | 0.04, earlier | 0.36 and 0.64, and after 14 s 0.19 and 0.13 | **Missed** |
-| 1,950 nodes with restarts | Gaps of 5 s, 0.85 blocks a second | | | Not run yet |
-| Ten validators at 10,000 tx/s with bursts and reads, while 30% fail | p99 of 2 s, no wait over 10 s | | | Not run yet |
-| An idle node among 150, ms a second | 5 | | 8.9, earlier | **Missed** |
+| 1,950 nodes with restarts | Gaps of 5 s, 0.85 blocks a second | 29 s and 0.16 | 23 s and 0.27; 30 s and 0.19 | **Missed** |
+| Ten validators at 10,000 tx/s with bursts and reads, while 30% fail | p99 of 2 s, no wait over 10 s | Not run again | 1,263 ms and 2.0 s, in one run | Met |
+| An idle node among 150, ms a second | 5 | 9, earlier | 9.4, in one run | **Missed** |
 | Simulated failures and returns in three regions: p99 | 2 s | 2,143 ms as a cable is cut | 1,855 ms, but 2,175 for one seed's returning region | **Missed** in one phase of 32 |
 | Fresh random exams that pass | 500 | | 499, from seed 72000 | **Missed** |
 | The engine's durations | 38 | 73 | 37 | Met by [the count](a-regions-failure.md#durations), with no mechanism deleted |
 
 The capacity of machines is the most that any run of either release saved, so it is a generous figure. The rows for links at three and ten times ran before this entry's change, and with a coarser form of it, respectively.
+The ten validators have no distance between them. Their row leaves out the bursts' own transactions, and 8,463 of about 32,000 reads a second failed.
 The row for regions is four seeds of eight phases. It leaves out the users of a region while that is cut off or unheard, who wait until it is back.
 
 | Simulated p99 of the worst region, mean of four seeds, ms | 0.3.0 | Now |
@@ -85,7 +86,10 @@ The row for regions is four seeds of eight phases. It leaves out the users of a 
 - **Ten times the capacity.** The same false speed opens every door wide in the first seconds, and rounds are lost while that drains. Leaders are still sent about two windows, mostly as shares. Refusals take under a tenth of a node's time.
 - **Among 150 simulated validators, full machines still collapse.** [Blocks grow once they take longer than a period](accepted-is-saved.md#short-of-processors). They then come later still, until rounds fail, and a lost turn lets the next leader take a whole window.
   With one seed, 16 s of a settled overload made 0.13 blocks and saved 387 a second. Without that growth it was 0.69 and 1,093, and with a tenth of the shares too, 0.88 and 1,431. Fifteen validators stay on time, and so do not show it.
+  Taking the growth out of the window alone gave 0.56 and 0.63 with two seeds, and saved 918 and 1,018. That change is not in the code.
 - **Restarts on a busy host** cost about 13 core-seconds of handshakes and as much again to start and catch up, against 1.3 spare cores. Only four blocks may be lost. [Pacing did not help](idle-blocks-and-restarts.md#a-restarts-storm).
+- **1,950 nodes** fill the machine before anything restarts, and the host kept both releases waiting for 21 to 64 s of processor time. Of 30,810 payments, release 0.3.0 saved all, and this code all but 1 and all but 252.
+  Every audit passed. The runs were not traced, so it is not known whether those payments had been accepted.
 - **An idle node** has [no large cost left](a-regions-failure.md#idle-nodes).
 - **Seed 72176** is 0.5 s late for four transactions. A quarter of the links were cut in the middle of a round, which was lost, and they missed the block after it too.
 - **Seed 71071** failed once in an earlier hundred, and passes now only because its run takes another course. A validator had a withholder's block 3.1 s after the others. Shorter steps between its requests changed nothing.
@@ -96,4 +100,4 @@ The row for regions is four seeds of eight phases. It leaves out the users of a 
 ## A fault of the simulator
 
 About one seed in 200 of `harbor-lab sim` broke "fair turns": a backlog drained by 30 KB a block beside a window of 1 MB. A run without costs granted each node infinitely many cores,
-and a backlog's room is in proportion to a ratio of two such numbers. That was not a number, and left the floor of 32 KiB. Real nodes always have a finite grant, and simulated ones now do too. The check is unchanged.
+and a backlog's room is in proportion to a ratio of two such numbers. That was not a number, and left the floor of 32 KiB. Real nodes always have a finite grant. With a finite one in the simulator, both seeds that were traced pass, and so do 1,000 more. That change is not in the code.
