@@ -163,3 +163,6 @@ In six full runs it took 2 to 62 s, and failed at its limit of 60. The test now 
 So no proof fits on any machine, which the old test only assumed. It takes 2 s.
 
 In the same run the test of a page on a thin link took 23 s and not 7, and the client asked for too many copies. That test is unchanged. The full checks now run the TypeScript tests before the Go tests that start devnets.
+
+An independent reader (a model) found the new test of short deadlines stricter on its point, and looser on another: a client that waited under 2 s for the frozen provider in every call would now pass.
+That gap is open. A client that keeps and shares no proof was planted, and the test caught it.
