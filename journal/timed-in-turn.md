@@ -67,3 +67,17 @@ All 42 restarts took either 1.4 or 2.4 s. They were 17 s apart, so each came at 
 
 No idle machine with AVX-512 was at hand, so the manual's Zen 5 signatures are from `9bf2316`. At `095991f` the vector code saved a quarter of a loaded node's time:
 72 ms a second against 96 for payments, and 82 against 106 for items. Nodes have become cheaper since, so the manual no longer gives those figures.
+
+## Release 0.4.0 against 0.3.0, when calm
+
+The signer moved into the supervisor, and every block now passes a congestion controller. Neither was to cost over 3% of the calm p99. The two builds ran in turn on 32 AMD EPYC cores (family 25), each pair with the same placement of stake:
+
+    PLACEMENT=101 WARM_UP=25 scripts/three-regions.sh bin 150 uneven 2000 30
+
+| Placement | p99 of `603b128b`, ms | Of `f6b15987` | A validator's cores, before | After |
+| --- | --- | --- | --- | --- |
+| 101 | 1,943 | 1,463 | 0.089 | 0.089 |
+| 102 | 1,303 | 1,303 | 0.079 | 0.083 |
+| 103 | 1,311 | 1,319 | 0.081 | 0.085 |
+
+Every run saved all 60,000 transactions and passed its audit. An earlier build gave 1,375, 1,271 and 1,295 ms, against 1,375, 1,279 and 1,303. So the first row's gap is noise, and no gain.

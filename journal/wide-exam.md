@@ -144,3 +144,14 @@ That last miss is all in region C, on a ledger whose blocks were on time, as in 
 
 The quick ledger's calm p50 was 347 and 357 ms in the two runs before early votes, and 419 and 417 ms in the two with them. Each run had other machines. Among 50 validators on one machine they gain, and 150 fill it.
 So only 150 machines can compare the builds in turn, each for a calm half minute.
+
+Reading the code found a cause before the run. Stake moves in every block of the exam, and a turn whose set differed from the last one's had no early votes. Commit `13399e2d` mended that.
+The two builds then ran once each on the same machines, for a calm 40 s. These were Zen 4 machines on busy hosts.
+
+| Build | Quick ledger, p50 in ms | Its p99 | Its blocks a second | Plain ledgers' p99, median | Worst |
+| --- | --- | --- | --- | --- | --- |
+| Before early votes (`9ba6c386`) | 679 | 1,415 | 2.15 | 1,519 | 2,015 |
+| With early votes and the mend | 783 | 1,447 | 1.7 | 1,479 | 1,767 |
+
+In both, the quick ledger judged its machines full and gave way to slow blocks, although the median validator used about one core of four. So the run shows no gain among 150, and does not answer the question.
+The second run's audits passed. The first lacked one of its load hosts, and its audit was cut short.
