@@ -2,6 +2,7 @@
 
 Each entry records a problem, what was tried, and why one option won. It describes Harbor as it was when the entry was written, so a later entry may overrule it.
 [The manual](../README.md#manual) describes Harbor as it is now.
+A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scripts are not in the repository, and a test or file that an entry names may since have been replaced.
 
 [Design decisions](#design-decisions) come first, and then [bugs](#bugs). When you add an entry, add it here too.
 
