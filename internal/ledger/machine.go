@@ -112,11 +112,6 @@ func Resume(rules Rules, genesis *chain.Genesis, tree *state.Tree, header *chain
 	return &Machine{rules: rules, tree: tree, head: head, recent: loadRecent(view)}, nil
 }
 
-// NextSignersIn returns the set that signs the block after a state. It needs none of the ledger's rules.
-func NextSignersIn(version *state.Version) (*chain.Set, error) {
-	return chain.NewSet(nextSignersCell.Get(app.NewUnmeteredView(version, namespace, app.Moment{})))
-}
-
 // store writes the head. A set is large and seldom changes, so it is written only when it does.
 func (h *Head) store(c *app.Context, parent *Head) {
 	headCell.Set(c, storedHead{h.NextProviderHeight, h.Standing, h.Absent, h.BlockGap})

@@ -126,11 +126,8 @@ const (
 	EventCommission = rewards.EventCommission
 )
 
-// A commission starts at DefaultCommission, and rises by at most CommissionRisePerDay.
-const (
-	DefaultCommission    = rewards.DefaultCommission
-	CommissionRisePerDay = rewards.RisePerDay
-)
+// CommissionRisePerDay is the most that a validator's commission rises in a day.
+const CommissionRisePerDay = rewards.RisePerDay
 
 // The offences.
 const (

@@ -12,16 +12,8 @@ import (
 	"harbor/internal/host/home"
 )
 
-// Key returns the home's key of a name. An encrypted one is opened once in a run.
-func (c *Console) Key(name string) (chain.PrivateKey, error) {
-	file, err := c.Home.KeyFile(name)
-	if err != nil {
-		return chain.PrivateKey{}, err
-	}
-	return c.Unlock(name, file)
-}
-
 // Unlock opens a key file, with the passphrase from the environment or else from the terminal.
+// Each key is opened once in a run.
 func (c *Console) Unlock(name string, file home.KeyFile) (key chain.PrivateKey, err error) {
 	if known, opened := c.unlocked.Load(file.Public); opened {
 		return known.(chain.PrivateKey), nil

@@ -43,9 +43,8 @@ type runner struct {
 }
 
 type runnerState struct {
-	// process is nil while the node is down, which it has been since downSince.
+	// process is nil while the node is down.
 	process   *process
-	downSince time.Time
 	held      bool
 	blocked   []chain.PublicKey
 	crashes   int
@@ -140,7 +139,7 @@ func (r *runner) end(how func(*process)) {
 	}
 	if p := r.state().process; p != nil {
 		how(p)
-		r.change(func(s *runnerState) { s.process, s.downSince, s.looping = nil, time.Now(), false })
+		r.change(func(s *runnerState) { s.process, s.looping = nil, false })
 	}
 }
 
@@ -173,9 +172,7 @@ func (r *runner) mind(p *process) {
 func (r *runner) crashed(cause string, ran time.Duration) {
 	r.delay = nextDelay(r.delay, ran)
 	r.change(func(s *runnerState) {
-		if s.process != nil {
-			s.process, s.downSince = nil, time.Now()
-		}
+		s.process = nil
 		s.crashes, s.lastCrash, s.looping = s.crashes+1, cause, r.delay == longestDelay
 	})
 	r.log.Error("the node is down", "cause", cause, "retry_in", r.delay)

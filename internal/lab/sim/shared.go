@@ -19,8 +19,8 @@ type shared struct {
 	tasks []task
 	// served is what a task would have had by the time servedAt, had it been there from the start.
 	served, servedAt time.Duration
-	// used adds up what all tasks have had, and usedByOthers what the other work has.
-	used, usedByOthers time.Duration
+	// used adds up what all tasks have had.
+	used time.Duration
 	// alarms counts the events set for the next task's end, of which only the last stands.
 	alarms int
 }
@@ -69,7 +69,6 @@ func (s *shared) catchUp() {
 	each := times(span, speed)
 	s.served, s.servedAt = s.served+each, s.world.now
 	s.used += each * time.Duration(len(s.tasks))
-	s.usedByOthers += times(span, min(s.others, float64(s.units)-speed*float64(len(s.tasks))))
 }
 
 func (s *shared) setAlarm() {
