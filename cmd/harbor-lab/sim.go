@@ -56,7 +56,7 @@ func (l lab) simCommand() *cobra.Command {
 				outcome := run(report.Seed, l.Err)
 				report.Counts, report.Violation = outcome.Counts, outcome.Violation
 			} else {
-				report.Counts, report.Violation = sim.RunManyWith(command.Context(), run, report.Seed, runs, workers, func(done sim.Counts) {
+				report.Counts, report.Violation = sim.RunMany(command.Context(), run, report.Seed, runs, workers, func(done sim.Counts) {
 					if done.Runs%500 == 0 {
 						l.Progress("%d of %d runs", done.Runs, runs)
 					}

@@ -289,7 +289,7 @@ func TestRandomRunsWithStandbysKeepEveryPromise(t *testing.T) {
 	if testing.Short() {
 		runs = 4
 	}
-	counts, violation := RunManyWith(t.Context(), RunStandbys, 1, runs, runtime.GOMAXPROCS(0), func(Counts) {})
+	counts, violation := RunMany(t.Context(), RunStandbys, 1, runs, runtime.GOMAXPROCS(0), func(Counts) {})
 	require.Nil(t, violation)
 	require.Greater(t, counts.Reached["change of shift"], 10*runs)
 }

@@ -80,14 +80,9 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	return Outcome{Counts: w.counts, Fingerprint: w.fingerprint, Violation: w.violation}
 }
 
-// RunMany simulates that many seeds from first on, several at a time. It starts no more once one has
+// RunMany calls run with that many seeds from first on, several at a time. It starts no more once one has
 // failed or ctx has ended, and returns the violation with the lowest seed, if any.
-func RunMany(ctx context.Context, first uint64, runs, workers int, progress func(Counts)) (Counts, *Violation) {
-	return RunManyWith(ctx, Run, first, runs, workers, progress)
-}
-
-// RunManyWith is RunMany for any kind of run.
-func RunManyWith(ctx context.Context, run func(uint64, io.Writer) Outcome, first uint64, runs, workers int, progress func(Counts)) (Counts, *Violation) {
+func RunMany(ctx context.Context, run func(uint64, io.Writer) Outcome, first uint64, runs, workers int, progress func(Counts)) (Counts, *Violation) {
 	var violation *Violation
 	total := newCounts()
 	eachSeed(ctx, first, runs, workers, func(seed uint64) Outcome { return run(seed, nil) }, func(seed uint64, outcome Outcome) bool {

@@ -10,7 +10,7 @@ import (
 )
 
 func TestEveryPromiseHoldsOnAFixedSetOfSeeds(t *testing.T) {
-	counts, violation := RunMany(t.Context(), 1, quickSeeds, runtime.GOMAXPROCS(0), func(Counts) {})
+	counts, violation := RunMany(t.Context(), Run, 1, quickSeeds, runtime.GOMAXPROCS(0), func(Counts) {})
 	require.Nil(t, violation)
 	require.Equal(t, quickSeeds, counts.Runs)
 	require.Greater(t, counts.Blocks, 20*quickSeeds)
@@ -30,7 +30,7 @@ func requireLargeBlocksWithoutHeavyLoad(t *testing.T, found int) {
 	const wanted = 4
 	for seed, runs := uint64(quickSeeds+1), quickSeeds; found < wanted && runs < wanted*quickSeeds; seed++ {
 		if !drawPlan(seed).heavy {
-			counts, violation := RunMany(t.Context(), seed, 1, 1, func(Counts) {})
+			counts, violation := RunMany(t.Context(), Run, seed, 1, 1, func(Counts) {})
 			require.Nil(t, violation)
 			runs, found = runs+1, found+min(counts.Reached[largeBlock], 1)
 		}
@@ -44,7 +44,7 @@ func TestEveryPromiseHoldsWithLargeBlocks(t *testing.T) {
 	large, streamed := 0, 0
 	for seed, runs := uint64(1), 0; runs < 3; seed++ {
 		if drawPlan(seed).heavy {
-			counts, violation := RunMany(t.Context(), seed, 1, 1, func(Counts) {})
+			counts, violation := RunMany(t.Context(), Run, seed, 1, 1, func(Counts) {})
 			require.Nil(t, violation)
 			require.Zero(t, counts.Reached["honest peer held back"])
 			streamed += counts.Reached["block of several parts"]
@@ -73,7 +73,7 @@ func TestEveryPromiseHoldsWhileRewardsAreClaimed(t *testing.T) {
 func TestEveryPromiseHoldsOnFurtherSeedsUntilARewardIsClaimed(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(quickSeeds + 1); seed <= 10*quickSeeds; seed++ {
-		counts, violation := RunMany(t.Context(), seed, 1, 1, func(Counts) {})
+		counts, violation := RunMany(t.Context(), Run, seed, 1, 1, func(Counts) {})
 		require.Nil(t, violation)
 		if counts.Reached["reward claimed"] > 0 {
 			return
