@@ -39,26 +39,33 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 	case f.hasGrants():
 		return false, fmt.Errorf("%s is retired, and a successor starts with the funds that it had and no others; leave out --fund and --fund-file, or pass --copy for a ledger with a currency of its own", line.Name)
 	}
+	err = f.prepareTakeOver(ctx, claim, file, line)
+	return err == nil, err
+}
+
+// prepareTakeOver checks that a file is the last state of a retired line, and makes the launch that line's successor.
+func (f *funding) prepareTakeOver(ctx context.Context, claim chain.Succession, file export, line transfer.Line) error {
+	p := f.p
 	if err := line.Admits(claim); err != nil {
-		return false, err
+		return err
 	}
 	retired, err := p.ledgerDetail(ctx, byID(line.Heir))
 	if err != nil {
-		return false, err
+		return err
 	}
 	ledger, err := p.ledger(ctx, byID(line.Heir))
 	if err != nil {
-		return false, err
+		return err
 	}
 	if file.network != (chain.Hash{}) && file.network != ledger.Domain().Network {
-		return false, errors.New("the exported ledger is of another network; pass --copy")
+		return errors.New("the exported ledger is of another network; pass --copy")
 	}
 	if err := file.tieTo(ledger.Domain(), &retired.Ledger); err != nil {
-		return false, fmt.Errorf("%w, or pass --copy for a ledger with a currency of its own", err)
+		return fmt.Errorf("%w, or pass --copy for a ledger with a currency of its own", err)
 	}
 	end, err := p.awaitEnd(ctx, line.Heir, closedBy(&retired.Ledger))
 	if err != nil && !errors.Is(err, errNoEndsYet) {
-		return false, err
+		return err
 	}
 	isStale := false
 	switch last, err := p.findLastState(ctx, ledger, &retired.Ledger, end, nil); {
@@ -71,7 +78,7 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 		isStale = true
 	}
 	if end != nil && file.Height != end.Height {
-		return false, fmt.Errorf("%s ended at block %d, and this file is from block %d, so a successor would undo saved transactions or bring back undone ones; "+
+		return fmt.Errorf("%s ended at block %d, and this file is from block %d, so a successor would undo saved transactions or bring back undone ones; "+
 			"export it again, or pass --copy for a ledger with a currency of its own", line.Name, end.Height, file.Height)
 	}
 	if isStale || file.Height < retired.ReportedHeight {
@@ -81,7 +88,7 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 		f.handoverHeight = file.Height
 	}
 	p.Progress("It takes over the currency of %s, what that held of others, and its transfers in flight.", line.Name)
-	return true, nil
+	return nil
 }
 
 // tieTo makes the file's height one of the retired ledger, by which readers will judge that ledger's blocks. Another

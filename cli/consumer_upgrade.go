@@ -14,6 +14,18 @@ import (
 	"harbor/internal/host/supervisor"
 )
 
+// An upgrade is one run of `consumer upgrade`.
+type upgrade struct {
+	p                      *program
+	command                *cobra.Command
+	version, fee, proposal *uint64
+	state                  stateFlags
+	gap                    chain.Duration
+	force                  bool
+	// record is the provider's of the ledger, once motion has read it.
+	record provider.Ledger
+}
+
 func (p *program) upgradeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "upgrade NAME",
@@ -28,65 +40,22 @@ Before a vote for a native --version, install it: a node that lacks it stops whe
   harbor consumer upgrade bazaar --version 2 --at-height 5000 --from v0`,
 		Args: console.Arguments("NAME"),
 	}
-	version, fee := numberFlag(command, "version", "the application's new version"), numberFlag(command, "fee", "the new fee of each transaction")
-	state := newStateFlags(command, "")
-	force := command.Flags().Bool("force", false, forceUsage)
-	var gap chain.Duration
-	console.BlockGapFlag(command, &gap, "the ledger")
+	u := &upgrade{p: p, command: command}
+	u.version = numberFlag(command, "version", "the application's new version")
+	u.fee = numberFlag(command, "fee", "the new fee of each transaction")
+	u.state = newStateFlags(command, "")
+	command.Flags().BoolVar(&u.force, "force", false, forceUsage)
+	console.BlockGapFlag(command, &u.gap, "the ledger")
 	module := command.Flags().String("module", "", "as the ledger's owner: propose this `file` of harbor app build")
-	proposal := numberFlag(command, "proposal", "vote for the owner's proposal of this number, from harbor consumer show")
+	u.proposal = numberFlag(command, "proposal", "vote for the owner's proposal of this number, from harbor consumer show")
 	terms := []string{"version", "fee", "state-limit", "state-price", "block-gap"}
 	command.MarkFlagsOneRequired(append(terms, "module", "proposal")...)
 	for _, term := range terms {
 		command.MarkFlagsMutuallyExclusive("module", "proposal", term)
 	}
 
-	var record provider.Ledger
-	propose := func(ctx context.Context, args []string) (motion provider.Motion, err error) {
-		if record, err = p.ledgerRecord(ctx, args[0]); err != nil {
-			return motion, err
-		}
-		if *proposal > 0 {
-			return votes.ForProposal(record.ID, *proposal), nil
-		}
-		motion.Terms = &provider.TermsChange{Ledger: record.ID, Version: uint32(min(*version, math.MaxUint32))}
-		if command.Flags().Changed("fee") {
-			motion.Terms.Fee = fee
-		}
-		if _, err := motion.Terms.Amend(record.Terms); err != nil {
-			return motion, fmt.Errorf("%w; see `harbor consumer show %s`", err, record.Name)
-		}
-		if _, err := state.terms(0); err != nil {
-			return motion, err
-		}
-		if motion.Settings = state.changes(); motion.ChangesState() && p.isOnFirstRules(ctx, byID(record.ID)) {
-			return motion, fmt.Errorf("%s is on the first version of Harbor's rules, and would pass over the change; vote once its validators have upgraded", record.Name)
-		}
-		if command.Flags().Changed("block-gap") {
-			motion.Settings = append(motion.Settings, provider.SettingChange{Name: votes.BlockGap, Value: gap.String()})
-			if p.isBelowRules(ctx, byID(record.ID), chain.ProvenRules) {
-				return motion, fmt.Errorf("%s is on an older version of Harbor's rules, which has no quick blocks; vote once its validators have upgraded", record.Name)
-			}
-		}
-		return motion, nil
-	}
 	o := p.operating(command)
-	vote := o.voting(propose, func(ctx context.Context, validator string) error {
-		if *proposal > 0 {
-			return p.checkProposal(ctx, record.ID, *proposal)
-		}
-		if *version <= uint64(record.Terms.Version) || *force {
-			return nil
-		}
-		if detail, err := p.ledgerDetail(ctx, byID(record.ID)); err == nil && len(detail.Modules) > 0 {
-			return fmt.Errorf("%s runs a module, so vote for its owner's --proposal; `harbor consumer show %[1]s` gives the number", record.Name)
-		}
-		need := supervisor.Need{Application: record.Terms.Application, Version: uint32(min(*version, math.MaxUint32)), Ledger: record.ID}
-		if err := p.checkInstalled(ctx, validator, need); err != nil {
-			return fmt.Errorf("the node of %s would stop: %w", validator, err)
-		}
-		return nil
-	})
+	vote := o.voting(u.motion, u.checkVoter)
 	command.MarkFlagsMutuallyExclusive("module", "at-height")
 	command.MarkFlagsMutuallyExclusive("module", "withdraw")
 	command.RunE = func(command *cobra.Command, args []string) error {
@@ -96,6 +65,54 @@ Before a vote for a native --version, install it: a node that lacks it stops whe
 		return vote(command, args)
 	}
 	return command
+}
+
+// motion returns what the flags ask the validators to change.
+func (u *upgrade) motion(ctx context.Context, args []string) (motion provider.Motion, err error) {
+	if u.record, err = u.p.ledgerRecord(ctx, args[0]); err != nil {
+		return motion, err
+	}
+	if *u.proposal > 0 {
+		return votes.ForProposal(u.record.ID, *u.proposal), nil
+	}
+	motion.Terms = &provider.TermsChange{Ledger: u.record.ID, Version: uint32(min(*u.version, math.MaxUint32))}
+	if u.command.Flags().Changed("fee") {
+		motion.Terms.Fee = u.fee
+	}
+	if _, err := motion.Terms.Amend(u.record.Terms); err != nil {
+		return motion, fmt.Errorf("%w; see `harbor consumer show %s`", err, u.record.Name)
+	}
+	if _, err := u.state.terms(0); err != nil {
+		return motion, err
+	}
+	if motion.Settings = u.state.changes(); motion.ChangesState() && u.p.isOnFirstRules(ctx, byID(u.record.ID)) {
+		return motion, fmt.Errorf("%s is on the first version of Harbor's rules, and would pass over the change; vote once its validators have upgraded", u.record.Name)
+	}
+	if u.command.Flags().Changed("block-gap") {
+		motion.Settings = append(motion.Settings, provider.SettingChange{Name: votes.BlockGap, Value: u.gap.String()})
+		if u.p.isBelowRules(ctx, byID(u.record.ID), chain.ProvenRules) {
+			return motion, fmt.Errorf("%s is on an older version of Harbor's rules, which has no quick blocks; vote once its validators have upgraded", u.record.Name)
+		}
+	}
+	return motion, nil
+}
+
+// checkVoter refuses a vote for code that the validator's node could not run.
+func (u *upgrade) checkVoter(ctx context.Context, validator string) error {
+	if *u.proposal > 0 {
+		return u.p.checkProposal(ctx, u.record.ID, *u.proposal)
+	}
+	if *u.version <= uint64(u.record.Terms.Version) || u.force {
+		return nil
+	}
+	if detail, err := u.p.ledgerDetail(ctx, byID(u.record.ID)); err == nil && len(detail.Modules) > 0 {
+		return fmt.Errorf("%s runs a module, so vote for its owner's --proposal; `harbor consumer show %[1]s` gives the number", u.record.Name)
+	}
+	need := supervisor.Need{Application: u.record.Terms.Application, Version: uint32(min(*u.version, math.MaxUint32)), Ledger: u.record.ID}
+	if err := u.p.checkInstalled(ctx, validator, need); err != nil {
+		return fmt.Errorf("the node of %s would stop: %w", validator, err)
+	}
+	return nil
 }
 
 // isOnFirstRules reports whether a ledger's nodes say that it has no state terms yet. Silence is no.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -93,23 +94,29 @@ On a retired ledger, unknown comes at once, with the last block that is proven n
 		if found.Receipt != nil {
 			report.Height, report.Failure = found.Receipt.Height, found.Receipt.Failure
 			report.Sender, report.Payer, report.Proposal, report.Memo = found.Tx.Sender, found.Tx.Payer, found.Tx.Proposal, found.Tx.Memo
-			// Without the application's code the arguments are null, rather than a node's word.
-			application, _ := p.applicationOf(ctx, ledger, (*client.Ledger).DescribeUnverified)
-			// The sender chose what a builder's marshalers are given, and they may recurse or loop on it.
-			marshalers, deadline := queryprocess.NewPool(slog.New(slog.DiscardHandler)), time.Now().Add(client.DefaultPatience)
-			for _, operation := range found.Tx.Operations {
-				text := operationText{Kind: operation.Kind}
-				if application != nil && application.Operation(operation.Kind) != nil {
-					if text.Arguments = marshalers.Arguments(application, operation, deadline); text.Arguments == nil {
-						fmt.Fprintf(p.Err, "The arguments of %q are left out, since the application's code failed on them or did not show them within %v.\n", operation.Kind, client.DefaultPatience)
-					}
-				}
-				report.Operations = append(report.Operations, text)
-			}
+			report.Operations = p.showOperations(ctx, ledger, found.Tx.Operations)
 		}
 		return p.Print(report, func(w io.Writer) { report.describe(w, p.addressBook()) })
 	}
 	return command
+}
+
+// showOperations decodes the arguments of operations, and warns of those that the application fails on.
+func (p *program) showOperations(ctx context.Context, ledger *client.Ledger, operations []chain.Operation) (texts []operationText) {
+	// Without the application's code the arguments are null, rather than a node's word.
+	application, _ := p.applicationOf(ctx, ledger, (*client.Ledger).DescribeUnverified)
+	// The sender chose what a builder's marshalers are given, and they may recurse or loop on it.
+	marshalers, deadline := queryprocess.NewPool(slog.New(slog.DiscardHandler)), time.Now().Add(client.DefaultPatience)
+	for _, operation := range operations {
+		text := operationText{Kind: operation.Kind}
+		if application != nil && application.Operation(operation.Kind) != nil {
+			if text.Arguments = marshalers.Arguments(application, operation, deadline); text.Arguments == nil {
+				fmt.Fprintf(p.Err, "The arguments of %q are left out, since the application's code failed on them or did not show them within %v.\n", operation.Kind, client.DefaultPatience)
+			}
+		}
+		texts = append(texts, text)
+	}
+	return texts
 }
 
 func (r *txReport) describe(w io.Writer, book addressBook) {
