@@ -2,12 +2,8 @@ package nodes
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"sync"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"harbor/internal/sleep"
 )
@@ -86,119 +82,6 @@ func Briefly[T any](ctx context.Context, lookUp func(context.Context) (T, error)
 	ctx, cancel := context.WithTimeout(ctx, Brief)
 	defer cancel()
 	return lookUp(ctx)
-}
-
-type roundOutcome int
-
-const (
-	answered roundOutcome = iota
-	worthRetrying
-	hopeless
-)
-
-// askAround asks nodes until each has failed once. The next is asked at once when one fails, and also when
-// one is slow, since a frozen process looks no different.
-// An answer that goes on arriving may be junk, so meanwhile those that were out of reach are asked again, in turn.
-// Once all have been asked, a silent one is asked again, since it may be a balancer that chose a frozen node.
-func askAround[T any](ctx context.Context, p *Pool, timing Timing, flow *inflow, do Call[T], failure *Error) (none T, _ roundOutcome) {
-	type reply struct {
-		index  int
-		answer T
-		err    error
-		took   time.Duration
-		again  bool
-	}
-	nodes := p.All()
-	replies := make(chan reply, len(nodes)+mostRepeats)
-	first, asked, verdicts, outcome := int(p.preferred.Load()), 0, 0, hopeless
-	wanted, width := 1, 1
-	failure.pruned, failure.proxy = 0, nil
-	hedge := time.NewTimer(0)
-	defer hedge.Stop()
-	askAt := func(index int, again bool) {
-		began := time.Now()
-		answer, err := do(ctx, nodes[index])
-		replies <- reply{index, answer, err, time.Since(began), again}
-	}
-	var unreached, silent []int
-	repeats, arrived := 0, flow.arrived()
-	var repeat <-chan time.Time
-	secondChances := flow.secondChances()
-	for failed := 0; failed < len(nodes); {
-		for asked < min(wanted, len(nodes)) {
-			go askAt((first+asked)%len(nodes), false)
-			silent = append(silent, (first+asked)%len(nodes))
-			asked++
-			failure.Asked = max(failure.Asked, asked)
-			if hedge.Reset(timing.Wait + HedgeAfter); asked == len(nodes) {
-				repeat = time.After(timing.Wait + repeatAfter)
-			}
-		}
-		select {
-		case <-hedge.C:
-			if verdicts > 1 {
-				return none, hopeless
-			}
-			if delay := flow.delaysHedge(); delay > 0 {
-				hedge.Reset(delay)
-				continue
-			}
-			if timing.Widening {
-				width = min(2*width, widestHedge)
-			}
-			wanted += width
-		case <-repeat:
-			if repeats < mostRepeats && flow.arrived() == arrived {
-				go askAt(silent[repeats%len(silent)], true)
-				repeats++
-				repeat = time.After(timing.Wait + repeatAfter)
-			}
-		case <-secondChances:
-			if len(unreached) > 0 {
-				go askAt(unreached[0], true)
-				unreached = unreached[1:]
-			}
-		case r := <-replies:
-			if r.err == nil {
-				p.preferred.Store(int64(r.index))
-				return r.answer, answered
-			}
-			if r.took < brokenOffAfter && !isVerdict(r.err) {
-				unreached = append(unreached, r.index)
-			}
-			if r.again {
-				continue
-			}
-			silent = slices.DeleteFunc(silent, func(index int) bool { return index == r.index })
-			if failed++; ctx.Err() == nil {
-				wanted++
-				failure.note(nodes[r.index], r.err)
-			}
-			if isPassing(r.err) {
-				outcome = worthRetrying
-				errors.As(r.err, &failure.proxy)
-			}
-			// However many nodes have pruned a block, the next may keep it.
-			if connect.CodeOf(r.err) == connect.CodeOutOfRange {
-				failure.pruned++
-			} else if isVerdict(r.err) {
-				if verdicts++; verdicts == Opinions {
-					return none, hopeless
-				}
-			}
-		case <-ctx.Done():
-			failed = len(nodes)
-		}
-	}
-	// The next call starts with those that this one did not get to.
-	p.preferred.CompareAndSwap(int64(first), int64((first+asked)%len(nodes)))
-	if failure.Err == nil {
-		failure.note(nodes[first%len(nodes)], ErrSilent)
-	}
-	if failure.pruned > 0 {
-		failure.Asked = len(nodes)
-	}
-	return none, outcome
 }
 
 // surveyWithin is how long a call to all waits for nodes that are frozen or cut off.
