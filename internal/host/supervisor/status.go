@@ -88,13 +88,24 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 		status.Nodes[i] = node
 		return nil
 	})
-	status.Ready = live != nil && status.Unread == "" && !slices.ContainsFunc(status.Nodes, isStarting)
-	for _, id := range live {
-		status.Ready = status.Ready && slices.ContainsFunc(status.Nodes, func(node Node) bool {
-			return node.LedgerID == id && (node.Report.Working() || node.Report != nil && node.Report.Ended || node.Elsewhere && node.isCovered())
-		})
-	}
+	status.Ready = status.isReady(live)
 	return status
+}
+
+// isReady reports whether the provider has been read, no node is still starting, and each live ledger is seen to.
+func (s *Status) isReady(live []chain.LedgerID) bool {
+	if live == nil || s.Unread != "" || slices.ContainsFunc(s.Nodes, isStarting) {
+		return false
+	}
+	for _, id := range live {
+		seesToIt := func(node Node) bool {
+			return node.LedgerID == id && (node.Report.Working() || node.Report != nil && node.Report.Ended || node.Elsewhere && node.isCovered())
+		}
+		if !slices.ContainsFunc(s.Nodes, seesToIt) {
+			return false
+		}
+	}
+	return true
 }
 
 // isKeyOverdue reports whether a consumer's node lacks its key though no update that changes it is on the way.
