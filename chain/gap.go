@@ -4,6 +4,10 @@ import "fmt"
 
 // A consumer whose term block_gap is not zero makes quick blocks, from ProvenRules on. The gap is the least time
 // between two blocks of one leader.
+//
+// Among 150 validators across continents, a gap of 70 ms more than halves the wait for a receipt at p99. It is off by
+// default, since a busy ledger then takes about twice the processor time, and keeps 9 to 14 times as many headers.
+// Set it on a ledger whose users wait for each receipt. See journal/turns.md and journal/quick-blocks.md.
 const (
 	MinBlockGap = 10 * Millisecond
 	MaxBlockGap = MaxBlockInterval / 2

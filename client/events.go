@@ -43,7 +43,9 @@ type EventFilter struct {
 	Account chain.Address
 	// With Until, the events end at the first block that is not before it, even for a follower.
 	Period
-	// TrustIndex, with Account, reads only the past blocks that a node's index names. A lying node can then leave events out.
+	// TrustIndex, with Account, reads only the past blocks that a node's index names, which saves minutes for each
+	// day of a loaded ledger. It is off by default, since a lying node can then leave events out. Turn it on only with a
+	// node of your own. See journal/account-history.md.
 	TrustIndex bool
 	// Follow goes on with new blocks, through any outage, until the context ends.
 	Follow bool

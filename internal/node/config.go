@@ -51,7 +51,9 @@ type Config struct {
 	Retired *Retirement
 	// KeepBlocks is how many blocks to keep at least, or 0 to keep all.
 	KeepBlocks uint64
-	// Index keeps an index of accounts, for their histories. It needs every block.
+	// Index keeps an index of accounts, so that finding one's history takes no pass over the whole log. It is off by
+	// default, since the node must then keep every block. Turn it on for a follower that serves statements.
+	// See journal/account-history.md.
 	Index bool
 	// FirstStates is the folder from which a provider node serves new ledgers' first states.
 	FirstStates string

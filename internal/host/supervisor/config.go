@@ -22,11 +22,14 @@ type Config struct {
 	PeerListen Endpoint `toml:"peer_listen" comment:"Where to listen, if not on the published ports, as behind a router."`
 	APIListen  Endpoint `toml:"api_listen"`
 
-	Seeds          []Endpoint `toml:"seeds" comment:"Peer addresses to try besides those on the provider."`
-	AutoApprove    bool       `toml:"auto_approve" comment:"Approve every launch whose application is installed. It needs the operator's key on this host."`
-	ApproveModules bool       `toml:"approve_modules,omitempty" comment:"Approve every launch of a module, and every upgrade that its owner proposes. It needs the operator's key too."`
-	Data           string     `toml:"data" comment:"The folder for blocks and state, absolute or relative to the home."`
-	KeepBlocks     uint64     `toml:"keep_blocks" comment:"How many of each ledger's newest blocks to keep, or 0 for all."`
+	Seeds []Endpoint `toml:"seeds" comment:"Peer addresses to try besides those on the provider."`
+	// AutoApprove and ApproveModules spare an operator a vote on each launch. They are off by default, since anyone
+	// can then take a ledger's slot, and the operator's key must be on the host. Turn them on where all who can launch
+	// are trusted, as on a test network. See journal/supervisor.md and journal/launch-by-module.md.
+	AutoApprove    bool   `toml:"auto_approve" comment:"Approve every launch whose application is installed. It needs the operator's key on this host."`
+	ApproveModules bool   `toml:"approve_modules,omitempty" comment:"Approve every launch of a module, and every upgrade that its owner proposes. It needs the operator's key too."`
+	Data           string `toml:"data" comment:"The folder for blocks and state, absolute or relative to the home."`
+	KeepBlocks     uint64 `toml:"keep_blocks" comment:"How many of each ledger's newest blocks to keep, or 0 for all."`
 
 	Placement
 	Confinement

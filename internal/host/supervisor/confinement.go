@@ -23,6 +23,9 @@ import (
 
 // Confinement is the part of a configuration about the nodes that run a builder's code, as a program or as a module.
 type Confinement struct {
+	// Unconfined lets a host that cannot confine, such as macOS or Linux before 6.12, run such nodes at all. It is off
+	// by default, since a builder's program, or a module that broke out of its sandbox, could then read the keys.
+	// Turn it on only on such a host, and if its builders are trusted. See journal/confining-a-node.md.
 	Unconfined        bool     `toml:"unconfined,omitempty" comment:"Let builders' code run though nothing keeps it from this host's keys."`
 	ConfinedMemoryMiB uint32   `toml:"confined_memory_mib,omitempty" comment:"The most memory for a node that runs a builder's code. The default is 4096."`
 	ConfinedReads     []string `toml:"confined_reads,omitempty" comment:"Further files and folders that such a node may read, as when its program is a script."`

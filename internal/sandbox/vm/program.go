@@ -31,7 +31,8 @@ const (
 // Options change how a program is run, and never its results.
 type Options struct {
 	// Interpret leaves out wazero's compiler. Calls are then about 25 times slower, but the program is ready
-	// in a third of the time. That is also what happens where wazero cannot compile. See journal/sandbox.md.
+	// in a third of the time. So turn it on only for a few calls, as in a command or a test. It is also what
+	// happens where wazero cannot compile. See journal/sandbox.md.
 	Interpret bool
 	// Cache, if set, is a folder that keeps compiled code between runs. Whoever can write there can run any code.
 	Cache string
