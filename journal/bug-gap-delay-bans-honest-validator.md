@@ -4,7 +4,7 @@
 
 **How it showed.** The manual said that the network "can delay, and nothing more". A validator that was cut off for one `downtime_window` was slashed and banned.
 
-**Cause.** The sentence was wrong, and the behaviour stays. The other validators see the same thing whether a validator is cut off or down: no message. Any rule that punishes the one punishes the other, and the brief asks for a slash and a
+**Cause.** The sentence was wrong, and the behaviour stays. The other validators see the same thing whether a validator is cut off or down: no message. Any rule that punishes the one punishes the other, and the requirements ask for a slash and a
 permanent ban for downtime.
 
 | Idea | Why it fails |

@@ -1,4 +1,4 @@
-# The brief's three failures at 1,950 nodes
+# The three failures at 1,950 nodes
 
 ## The question
 
