@@ -22,7 +22,7 @@ type upgrade struct {
 	state                  stateFlags
 	gap                    chain.Duration
 	force                  bool
-	// record is the provider's of the ledger, once motion has read it.
+	// record is what the provider says of the ledger, once motion has read it.
 	record provider.Ledger
 }
 

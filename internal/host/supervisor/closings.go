@@ -78,7 +78,7 @@ func sendClosing(ctx context.Context, to *client.Ledger, closing *provider.Closi
 	return err
 }
 
-// closingsOf returns those that the ledger's node has signed, and those that it gathered under release 0.3, even if it has gone since.
+// closingsOf returns the closings that a ledger's node has signed, or gathered under release 0.3, even if the node has gone since.
 func (s *supervisor) closingsOf(ctx context.Context, genesis *chain.Genesis) (held heldClosings) {
 	err := errNotReady
 	if l := s.ledger(genesis.Ledger); l != nil {

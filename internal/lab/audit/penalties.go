@@ -14,7 +14,7 @@ import (
 const slashDelay = 5
 
 // penalties checks that each proven offence gets one ban at once and one slash five blocks later, and
-// that nothing else is ever slashed. Sweeps.go has the amounts. Before version 3 of the rules, the slash
+// that nothing else is ever slashed. The amounts are in sweeps.go. Before version 3 of the rules, the slash
 // was on the heaviest proof by then, and a later proof on a stake over a tenth larger raised it.
 type penalties struct {
 	counter
