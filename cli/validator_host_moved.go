@@ -77,7 +77,10 @@ After restoring a backup, wait instead: signing from an old record can fork a le
 
 --forget is the last resort for a ledger that cannot go on otherwise, because its record is lost
 or its newest blocks are gone everywhere. The validator then signs there as if it never had.
-If only the block that is being voted on is gone, "harbor ` + group + ` abandon" is safer.`,
+If only the block that is being voted on is gone, "harbor ` + group + ` abandon" is safer.
+
+Founders whose homes were made before release 0.4.0 each need "--forget provider" to start
+their network. That is safe only if the network has never run.`,
 		Example: "  harbor " + group + " moved",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {

@@ -53,6 +53,8 @@ ledger never made a block. An empty file beside the provider's record now says w
 
 The rule's price is that a founder who copies a fresh home to a server must run
 `validator moved`, since at the founding nobody can vouch for it. A devnet whose validators are all copies does that by itself.
+Founders whose homes 0.3.0 made and never ran need `--forget provider`. Such a home has exactly the files of that most common backup, so no rule can spare it.
+Four of them made no block in 40 s on the new program, and all signed once three had run the command. Its help and the upgrade guide give the step.
 
 The records are in `signed/` and not beside the keys, because `signing/` may be a read-only volume.
 
