@@ -17,25 +17,36 @@ export RAPID_SEED ?= 1
 YIELDING := -exec 'sh "$(CURDIR)/scripts/run-test.sh"'
 
 # These packages run nodes and clients inside the test's own process, where a node that is 200 ms late counts as down.
-# So they go first, and not beside the dozens of devnets that the rest start.
+# So they go first, and not beside the dozens of devnets that others start.
 PUNCTUAL := ^harbor/(api|cli$$|client|internal/(budget|compatibility|crosschain/relay|host|lab/load|node|p2p|signer))
 punctual := go list ./... | grep -E '$(PUNCTUAL)'
-rest     := go list ./... | grep -Ev '$(PUNCTUAL)'
 
-.PHONY: build demo test test-punctual test-rest race race-punctual race-rest vector modules planted witness model lint generate web web-check web-test dist clean
+# Each of these starts devnets, up to one for each core, and all their nodes flush to one disk. So only two
+# packages run at once, the longest first.
+DEVNETS  := harbor/cmd/harbor-lab harbor/cli/usertest harbor/cmd/harbor harbor/examples
+rest     := go list ./... | grep -Ev '$(PUNCTUAL)' | grep -Fxv $(DEVNETS:%=-e %)
+
+.PHONY: build build-tests demo test test-punctual test-devnets test-rest race race-punctual race-rest vector modules planted witness model lint generate web web-check web-test dist clean
 
 # bin/harbor and bin/harbor-lab.
 build:
 	$(GO_BUILD) -o bin/ ./cmd/...
+
+# Fills the build cache, so that the compiler does not take every core just as the first tests run.
+build-tests:
+	$(VECTOR) go test -exec true $$($(punctual)) $(DEVNETS) >/dev/null
+	go test -exec true -race $$($(punctual)) >/dev/null
 
 # A devnet, a payment with its receipt, and a change of stake that the consumers follow.
 demo: build
 	@sh scripts/demo.sh
 
 # No result is cached, since some tests build programs whose source the cache does not see.
-test: test-punctual test-rest
+test: test-punctual test-devnets test-rest
 test-punctual test-rest: test-%:
 	$(VECTOR) go test $(YIELDING) -count=1 -timeout 40m $$($($*))
+test-devnets:
+	$(VECTOR) go test -p 2 -count=1 -timeout 40m $(DEVNETS)
 
 # The race detector needs a C compiler. -short leaves out the tests that start processes, and one of them follows.
 # It makes vector code forty times slower, so all but the last line run as a plain `go install` would.
@@ -45,7 +56,7 @@ race: race-punctual race-rest
 race-punctual:
 	go test -timeout 40m -race -short $$($(punctual))
 race-rest:
-	go test $(YIELDING) -timeout 40m -race -short $$($(rest) | grep -Ev '$(SERIAL)')
+	go test $(YIELDING) -timeout 40m -race -short $(DEVNETS) $$($(rest) | grep -Ev '$(SERIAL)')
 	go test -count=1 -timeout 40m -race -run Sharded ./cmd/harbor-lab
 	$(VECTOR) go test -timeout 40m -race -short ./chain ./internal/lanes/... ./internal/shorthash
 
