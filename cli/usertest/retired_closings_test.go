@@ -60,15 +60,16 @@ func (sh shell) haltBetweenBlocks() {
 	require.NoError(sh, devnet.Control(sh.home, "v3").Hold(sh.Context(), "quill"))
 	sh.control(supervisor.Control.PauseRelay, "quill")
 	third := devnet.Control(sh.home, "v2")
-	// A block that was stamped within the lease may still be in its round. Then v2 must come back to finish it.
+	isUnlocked := func() bool { return !sh.isLocked("v0") && !sh.isLocked("v1") }
+	// A block that was stamped within the lease may still be in its round. Then v2 must come back, and stay to finish it.
 	sh.await("no lock is left", func() bool {
 		require.NoError(sh, third.Release(sh.Context(), "quill"))
 		sh.await("quill has halted", func() bool {
 			v0, v1, v2 := sh.report("v0"), sh.report("v1"), sh.report("v2")
-			return v0.Halted && v1.Halted && v2.Halted && v0.Height == v1.Height && v1.Height == v2.Height
+			return v0.Halted && v1.Halted && v2.Halted && v0.Height == v1.Height && v1.Height == v2.Height && isUnlocked()
 		})
 		require.NoError(sh, third.Hold(sh.Context(), "quill"))
-		return !sh.isLocked("v0") && !sh.isLocked("v1")
+		return isUnlocked()
 	})
 }
 

@@ -47,7 +47,7 @@ func TestValidatorsAreToldToVoteOutADeadConsumerWhichFreesWithdrawalsAndSparesNo
 	require.Contains(t, s.run("harbor stake show v3"), command)
 	require.Contains(t, s.run("harbor consumer show quill"), command)
 	require.Contains(t, get(s.status("v0").Nodes[0].API+"/metrics"), "\nharbor_retire_vote_left_seconds{consumer=\"quill\"")
-	eventually(t, "only quill holds the withdrawal", func() bool { return withdrawals("v3")[0].Reason == provider.ReasonConsumers })
+	s.withinBlocks(400, 0, "only quill holds the withdrawal", func() bool { return withdrawals("v3")[0].Reason == provider.ReasonConsumers })
 	require.Nil(t, withdrawals("v3")[0].Latest)
 
 	for _, voter := range []string{"v0", "v1", "v2"} {
@@ -55,7 +55,7 @@ func TestValidatorsAreToldToVoteOutADeadConsumerWhichFreesWithdrawalsAndSparesNo
 	}
 	require.NotContains(t, s.run("harbor stake show v3"), command)
 	s.run("harbor-lab fault relay-start")
-	eventually(t, "the withdrawal is paid", func() bool { return len(withdrawals("v3")) == 0 })
+	s.withinBlocks(400, 0, "the withdrawal is paid", func() bool { return len(withdrawals("v3")) == 0 })
 	require.EqualValues(t, devnet.EvenStake*95/100, funds()-before)
 	require.Equal(t, provider.StateRetired, ask[provider.Ledger](s, "harbor consumer show quill").State)
 }

@@ -3,12 +3,15 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,6 +73,35 @@ func (s *shell) status(validator string) (status supervisor.Status) {
 func (s *shell) report(validator string, node int) (report *supervisor.Report) {
 	eventually(s.t, "the node reports", func() bool { report = s.status(validator).Nodes[node].Report; return report != nil })
 	return report
+}
+
+// withinBlocks is eventually for what takes many blocks of one of v0's ledgers, however slowly they come.
+func (s *shell) withinBlocks(most uint64, node int, what string, holds func() bool) {
+	s.t.Helper()
+	height := s.report("v0", node).Height
+	for limit := height + most; !holds(); {
+		require.Less(s.t, height, limit, "never happened: %s", what)
+		last := height
+		eventually(s.t, "another block, until "+what, func() bool { height = s.report("v0", node).Height; return height > last })
+	}
+}
+
+// payUnderShortLease has alice pay bob on quill, whose lease may run out on a busy machine. Only a lease that ended
+// after since excuses a refusal.
+func (s *shell) payUnderShortLease(amount int, since time.Time) {
+	s.t.Helper()
+	lapse := regexp.MustCompile(`^harbor: the transaction was refused \(halted\): quill is halted: its lease ran out at (\S+)`)
+	eventually(s.t, "quill takes a payment", func() bool {
+		_, refusal := s.try(fmt.Sprint("harbor pay --ledger quill --from alice --to bob --amount ", amount))
+		if refusal == nil {
+			return true
+		}
+		require.Regexp(s.t, lapse, refusal.Error())
+		end, err := time.Parse(time.RFC3339, lapse.FindStringSubmatch(refusal.Error())[1])
+		require.NoError(s.t, err)
+		require.WithinRange(s.t, end, since, time.Now(), refusal.Error())
+		return false
+	})
 }
 
 // processes returns the keeper's id, and then those of the supervisors and their nodes.

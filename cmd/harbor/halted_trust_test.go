@@ -3,6 +3,7 @@ package main
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,8 +25,9 @@ func TestAHaltedConsumersNodeOutlastsItsTrustWithoutACrash(t *testing.T) {
 		require.NotContains(t, log, "network join")
 		return strings.Count(log, "renewed checkpoint") >= 2
 	})
+	resumed := time.Now()
 	s.run("harbor validator resume-relay")
-	eventually(t, "quill resumes", func() bool { return !s.report("v0", 1).Halted })
-	s.run("harbor pay --ledger quill --from alice --to bob --amount 1")
+	eventually(t, "quill resumes", func() bool { report := s.report("v0", 1); return report.CaughtUp && !report.Halted })
+	s.payUnderShortLease(1, resumed)
 	require.Equal(t, before, s.status("v0").Nodes[1].PID)
 }

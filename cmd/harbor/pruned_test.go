@@ -28,8 +28,8 @@ func TestEveryCommandWorksOnceAllNodesHavePrunedTheFirstBlock(t *testing.T) {
 	s := devnetShell(t)
 	s.run(smallDevnet + " --validators 1 --set block_interval=10ms --detach")
 	receipt, nodes := s.keepReceipt(1), s.nodes()
-	for _, node := range nodes {
-		eventually(t, node.Ledger+" has a snapshot", func() bool {
+	for i, node := range nodes {
+		s.withinBlocks(3000, i, node.Ledger+" has a snapshot", func() bool {
 			snapshots, _ := filepath.Glob(filepath.Join(node.Dir, "state-*"))
 			return len(snapshots) > 0
 		})

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -121,8 +122,9 @@ func TestALaunchWaitsUntilItsProgramIsInstalled(t *testing.T) {
 
 func TestARetiredLedgerStaysReadableAcrossARestart(t *testing.T) {
 	s := devnetShell(t)
+	began := time.Now()
 	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --set trust_period=10s --set maturity_period=1s --detach")
-	s.run("harbor pay --ledger quill --from alice --to bob --amount 25")
+	s.payUnderShortLease(25, began)
 	s.run("harbor consumer retire quill --from v0")
 	eventually(t, "quill is retired", func() bool { return s.status("v0").Nodes[1].Retired })
 
