@@ -52,9 +52,9 @@ test("an answer that stops halfway ends at the call's timeout, and frees its con
 
 test("a page that takes longer than a call's timeout and the patience gets through", { timeout }, async (t) => {
   // Every connection shares one link, on which the page alone takes five seconds.
-  let [free, carried] = [Promise.resolve(), 0];
+  let free = Promise.resolve();
   const thin: Conduct = async (response) => {
-    for (let sent = 0; sent < page.length && !response.destroyed; sent += 5000, carried += 5000) {
+    for (let sent = 0; sent < page.length && !response.destroyed; sent += 5000) {
       free = free.then(() => sleep(50));
       await free;
       response.write(page.subarray(sent, sent + 5000));
@@ -62,7 +62,6 @@ test("a page that takes longer than a call's timeout and the patience gets throu
     response.end();
   };
   assert.equal(await ask(t, [thin, thin, thin, thin], 3000), 500_000);
-  assert.ok(carried < 3 * page.length, `the link carried ${carried} bytes`);
 });
 
 test("a node that sends without end does not hide another, even past the patience", { timeout }, async (t) => {
@@ -95,7 +94,11 @@ async function hurry<T>(t: TestContext, call: Promise<T>): Promise<T> {
 }
 
 /** Mocks the clock, and returns four nodes behind one link of 50 KB a second. Each breaks off an answer after 50 s. */
-function behindThinLink(t: TestContext, answerTo: (request: Uint8Array) => Uint8Array): Nodes {
+function behindThinLink(
+  t: TestContext,
+  answerTo: (request: Uint8Array) => Uint8Array,
+  { patienceMs, meter = { carried: 0 } }: { patienceMs?: number; meter?: { carried: number } } = {},
+): Nodes {
   t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
   t.mock.method(performance, "now", () => Date.now());
   const senders = new Set<unknown>();
@@ -111,6 +114,7 @@ function behindThinLink(t: TestContext, answerTo: (request: Uint8Array) => Uint8
         if (rest.length === 0) return stream.close();
         const share = Math.ceil(5000 / senders.size);
         stream.enqueue(rest.subarray(0, share));
+        meter.carried += Math.min(share, rest.length);
         rest = rest.subarray(share);
       },
     });
@@ -119,9 +123,18 @@ function behindThinLink(t: TestContext, answerTo: (request: Uint8Array) => Uint8
   return new Nodes(
     "quill",
     ["a", "b", "c", "d"].map((host) => `http://${host}.invalid`),
-    { fetch: thin },
+    { fetch: thin, patienceMs },
   );
 }
+
+test("a page that is on its way is not asked of every other node", { timeout }, async (t) => {
+  const fiveSeconds = toBinary(QueryResponseSchema, create(QueryResponseSchema, { answerJson: "7".repeat(250_000) }));
+  const meter = { carried: 0 };
+  const nodes = behindThinLink(t, () => fiveSeconds, { patienceMs: 3000, meter });
+  const reading = nodes.askOnce(({ service, options }) => service.query({}, options));
+  assert.equal((await hurry(t, reading)).answerJson.length, 250_000);
+  assert.ok(meter.carried < 3 * fiveSeconds.length, `the link carried ${meter.carried} bytes`);
+});
 
 test("an answer that needs the whole link gets it", { timeout }, async (t) => {
   const large = toBinary(QueryResponseSchema, create(QueryResponseSchema, { answerJson: "7".repeat(1_500_000) }));

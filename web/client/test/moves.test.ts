@@ -24,11 +24,11 @@ after(() => devnet.remove());
 const payment = () => ({ operations: [pay(Key.generate().address, 1)] });
 
 test("a node that keeps sending junk does not hold up the proof of an expiry", async () => {
-  const junky = shiftPort(profile.providers[0] ?? "", 1) ?? "";
-  let isSending = false;
+  // It is the first that is asked for blocks. The client may have left the profile's first by then.
+  let junky: string | undefined;
   const flooding: typeof fetch = async (url, init) => {
-    if (!String(url).startsWith(junky) || !String(url).endsWith("/GetBlocks")) return fetch(url, init);
-    isSending = true;
+    if (String(url).endsWith("/GetBlocks")) junky ??= String(url);
+    if (String(url) !== junky) return fetch(url, init);
     const body = new ReadableStream({ pull: async (stream) => stream.enqueue(await sleep(50, new Uint8Array(5000))) });
     return new Response(body, { headers: { "Content-Type": "application/proto" } });
   };
@@ -36,7 +36,7 @@ test("a node that keeps sending junk does not hold up the proof of an expiry", a
   const tx = await quill.sign(alice, { ...payment(), expiryMs: Date.now() - 1 });
   await eventually("a block outlives it", async () => Date.parse((await quill.header()).header.time) > tx.expiryMs);
   await assert.rejects(quill.send(tx, { signal: AbortSignal.timeout(60_000) }), ExpiredError);
-  assert.ok(isSending);
+  assert.ok(junky);
 });
 
 test("a client outlives every URL that it started with", async () => {
