@@ -37,6 +37,7 @@ func TestALedgerThatNeverMadeABlockHasASuccessor(t *testing.T) {
 	}
 	sh.control(supervisor.Control.Release, "shop")
 	sh.awaitLastStates("v0", "v1")
+	sh.awaitEnd("shop")
 
 	path := filepath.Join(t.TempDir(), "state")
 	require.Subset(t, sh.json("consumer export shop --out", path), object{"height": 0.0, "final": true})
@@ -56,6 +57,7 @@ func TestARetiredLedgerStaysReadableAndStillAcrossRestarts(t *testing.T) {
 	sh.control(supervisor.Control.PauseRelay, "quill")
 	sh.retire("quill")
 	sh.awaitLastStates("v0", "v1", "v2", "v3")
+	sh.awaitEnd("quill")
 	path := filepath.Join(t.TempDir(), "state")
 	before := sh.json("consumer export quill --out", path)
 
