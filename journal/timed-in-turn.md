@@ -81,3 +81,20 @@ The signer moved into the supervisor, and every block now passes a congestion co
 | 103 | 1,311 | 1,319 | 0.081 | 0.085 |
 
 Every run saved all 60,000 transactions and passed its audit. An earlier build gave 1,375, 1,271 and 1,295 ms, against 1,375, 1,279 and 1,303. So the first row's gap is noise, and no gain.
+
+## Commands of 0.4.0 against 0.3.0
+
+`scripts/command-times.sh bin 1000000 2000 35` ran three times on `603b128b` and on `ac01440c`, in turn, on 32 Zen 3 cores. [The manual](../docs/performance.md#how-long-commands-take) has every row. These differed:
+
+| Command | 0.3.0, s | 0.4.0, s | Why |
+| --- | --- | --- | --- |
+| `consumer export` | 2.6 to 3.6 | 1.4 to 1.5 | Not traced. It now streams |
+| `tx show` | 0.05 | 0.58 to 0.59 | It waits for a proof of standing |
+| `events` | 0.15 to 0.16 | 0.98 to 0.99 | The same |
+| `history` | 0.16 to 0.30 | 1.1 to 1.2 | The same |
+| `harbor-lab audit` | 11 to 14 | 130 to 152 | See below |
+
+Nobody had timed an audit of a million delegations since the audit began to keep large states in pages. It lists delegators through the provider's query, which seeks afresh for each one,
+and each seek read and hashed a page. It now copies the provider's state into memory first, without the balances. The list is kept in memory anyway.
+
+Remembering the last page that was opened would speed up every scan, on nodes too. It was not built, because any goroutine may read a version, and a shared memory would need a lock on each read.

@@ -13,9 +13,6 @@ type Session interface {
 	Do(*Request) (*Reply, error)
 }
 
-// MaxMessageBytes bounds an encoded Request or Reply.
-const MaxMessageBytes = 256 << 10
-
 // A Request has exactly one field set. Package codec encodes it.
 type Request struct {
 	// Recall asks for Reply.Keys and Reply.Memory, with its certificates.

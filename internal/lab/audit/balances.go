@@ -10,6 +10,8 @@ import (
 	"harbor/internal/storage/state"
 )
 
+var balancePrefix = []byte(app.BankNamespace + "/")
+
 // balances are those of a state, with some changes on top. Only the changes take memory.
 type balances struct {
 	state   *state.Version
@@ -31,11 +33,25 @@ func (b balances) of(account chain.Address) uint64 {
 // stored yields the state's balances in order, without the changes and without those of 0. A view would search for each.
 func (b balances) stored(yield func(chain.Address, uint64) bool) {
 	for key, value := range b.state.Entries {
-		account, isBalance := bytes.CutPrefix(key, []byte(app.BankNamespace+"/"))
+		account, isBalance := bytes.CutPrefix(key, balancePrefix)
 		if balance, _ := binary.Uvarint(value); isBalance && balance > 0 && !yield(chain.Address(account), balance) {
 			return
 		}
 	}
+}
+
+// withoutBalances copies the rest of a state into memory.
+func withoutBalances(version *state.Version) (*state.Version, error) {
+	rest := state.NewBuilder()
+	for key, value := range version.Entries {
+		if bytes.HasPrefix(key, balancePrefix) {
+			continue
+		}
+		if err := rest.Add(key, value); err != nil {
+			return nil, err
+		}
+	}
+	return rest.Tree().Pin(), nil
 }
 
 // mayDiffer yields every account that two sets of balances do not agree on, among others.

@@ -45,17 +45,27 @@ func readStatement(version *state.Version, at app.Moment) (*statement, error) {
 		}
 		s.validators, request = append(s.validators, page.Validators...), page.Next
 	}
+	return s, s.listDelegators(version, at)
+}
+
+// listDelegators works on a copy in memory, where the list goes anyway. In a state on disk, each step would read and hash a page.
+func (s *statement) listDelegators(version *state.Version, at app.Moment) error {
+	stake, err := withoutBalances(version)
+	if err != nil {
+		return err
+	}
+	view := app.NewUnmeteredView(stake, app.Namespace, at)
 	s.delegators = map[string][]provider.Delegator{}
 	for _, validator := range s.validators {
 		for request := (&provider.DelegatorsRequest{Validator: validator.Name}); request != nil; {
 			page, err := provider.DelegatorsQuery.Answer(view, *request)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			s.delegators[validator.Name], request = append(s.delegators[validator.Name], page.Delegators...), page.Next
 		}
 	}
-	return s, nil
+	return nil
 }
 
 // loadStatement lists the state in a snapshot file.

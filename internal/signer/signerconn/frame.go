@@ -20,7 +20,7 @@ const Version = 1
 const (
 	slots       = 8
 	headerBytes = 6
-	// maxBodyBytes has room for an application's description, which is the only message above signer.MaxMessageBytes.
+	// maxBodyBytes has room for an application's description, which is by far the largest message.
 	maxBodyBytes = 4 << 20
 )
 
