@@ -54,7 +54,7 @@ const (
 	// A trial draws so many validators by power, and goes by the delay that the quickest few keep within. A minority
 	// gets about four of the draws, so it can neither lengthen that delay nor hide it.
 	draws, quickest = 12, 5
-	// barePadding is for each probe of a trial that follows no shards.
+	// barePadding is for each probe of a trial that follows no shards. All linked validators share the sum equally.
 	barePadding = 24 << 10
 	// A delay within jitter may be no queue at all, and so sets no limit.
 	jitter = 2 * peer.Nearby
@@ -71,7 +71,13 @@ func (u *uplink) send(burst []outbox.Letter, tries bool, now time.Duration) []ou
 		return burst
 	}
 	u.number, u.sentAt, u.behind = u.number+1, now, u.queued
-	u.draw()
+	if others := u.draw(); len(burst) == 0 && len(others) > 0 {
+		// On a few idle connections TCP would hold so much back for up to a round trip, which would pass for a slow link.
+		each = barePadding * len(u.probes) / (len(u.probes) + len(others))
+		filler := &wire.Probe{Number: u.number, Padding: make([]byte, each)}
+		burst = append(burst, outbox.Block.Letter(others, &wire.Message{Probe: filler}).Beside())
+		u.behind += float64(each * len(others))
+	}
 	// A peer that was served first would answer before the rest of the burst had left.
 	for i := range burst {
 		burst[i].To = slices.SortedStableFunc(slices.Values(burst[i].To), func(a, b peer.ID) int { return u.placeOf(a) - u.placeOf(b) })
@@ -95,8 +101,8 @@ func (u *uplink) placeOf(id peer.ID) int {
 	return slices.IndexFunc(u.probes, func(each probe) bool { return each.peer.ID == id })
 }
 
-// draw lays the linked validators side by side, each as long as its power, and takes those at equal steps.
-func (u *uplink) draw() {
+// draw lays the linked validators side by side, each as long as its power, and takes those at equal steps. It returns the others.
+func (u *uplink) draw() (others []peer.ID) {
 	members, linked := u.peers.Members().Members(), 0.0
 	seats := slices.DeleteFunc(slices.Clone(u.peers.ByPower()), func(seat int) bool { return seat == u.peers.Self() || len(u.peers.At(seat)) == 0 })
 	for _, seat := range seats {
@@ -106,11 +112,14 @@ func (u *uplink) draw() {
 	u.probes = nil
 	for _, seat := range seats {
 		before, share := int(point), float64(members[seat].Power)/linked*draws
+		p := u.peers.At(seat)[0]
 		if point += share; int(point) > before {
-			p := u.peers.At(seat)[0]
 			u.probes = append(u.probes, probe{peer: p, weight: max(share, 1), trip: u.peers.RoundTrip(p)})
+		} else {
+			others = append(others, p.ID)
 		}
 	}
+	return others
 }
 
 // onAnswer takes a peer's answer to a probe.
