@@ -37,8 +37,10 @@ func (p *Pace) BlocksPerTurn() uint64 {
 
 // ObserveSpan takes a block of a quick ledger that was saved so long after this node had both its proposal and its parent.
 // It counts for the time since the last. Slow blocks are few, and would otherwise take many turns to move the median.
-func (p *Pace) ObserveSpan(span, now time.Duration, isOwn bool) {
-	// A distant leader's own blocks take longer without anything being busy.
+func (p *Pace) ObserveSpan(span, detour, now time.Duration, isOwn bool) {
+	// The detour is only a bound, so it can excuse a slow block, but shows none to be quicker than usual.
+	span = max(span-detour, min(span, p.Cycle()))
+	// A leader sees sooner that a block of its own is overdue.
 	if !isOwn {
 		p.others = [...]time.Duration{span, p.others[0], p.others[1]}
 	}

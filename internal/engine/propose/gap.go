@@ -53,6 +53,16 @@ func (p *Proposer) measure(h *height.Height) distances {
 	return d
 }
 
+// Detour is the most that distance adds to a cycle, as this node sees the block of h. Far from the quorum, a leader's
+// neighbours have its outline at once, and then wait for the way there and back.
+func (p *Proposer) Detour(h *height.Height) time.Duration {
+	if h.Parent.Gap() == 0 {
+		return 0
+	}
+	d := p.measure(h)
+	return max(d.toQuorum-d.withinQuorum-p.Rider.TripTo(h.Leader()), 0)
+}
+
 // nextCut returns the earliest that a block should leave, while so many before it are undecided. It should reach the quorum just as that has
 // decided the last of them. Any sooner it would queue, and its transactions would be older for nothing.
 //

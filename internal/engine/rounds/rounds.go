@@ -224,10 +224,10 @@ func (p *Planner) Trace(h *height.Height, header *chain.Header) (t trace.Block) 
 	return t
 }
 
-// OnFinal learns from the saved block of h. took is what Took returned as it was saved.
-func (p *Planner) OnFinal(h *height.Height, block *chain.Block, took time.Duration) {
+// OnFinal learns from the saved block of h. took is what Took returned as it was saved, and detour is the proposer's.
+func (p *Planner) OnFinal(h *height.Height, block *chain.Block, took, detour time.Duration) {
 	if took > 0 && h.Parent.Gap() > 0 {
-		p.Pace.ObserveSpan(p.Uptime()-workableAt(h), p.Uptime(), h.Leads())
+		p.Pace.ObserveSpan(p.Uptime()-workableAt(h), detour, p.Uptime(), h.Leads())
 	}
 	if took > 0 && !block.IsQuick() {
 		// A block that may have waited for attendance says nothing of the pace, and clears no late leader.

@@ -269,6 +269,17 @@ func TestFastPathQuickBlocksHalveTheWaitInEveryRegion(t *testing.T) {
 	}
 }
 
+// Two leaders of the far region now and then follow each other. The second has seen the first one's blocks cross the world twice.
+func TestFastPathAQuickLedgerDoesNotTakeDistanceForLoad(t *testing.T) {
+	t.Parallel()
+	x := DefaultExam()
+	x.Validators, x.Regions, x.Stakes = 10, "AAAABBBCCC", slices.Repeat([]int{1}, 10)
+	x.Rate, x.RoundTripsMs = 400, []int{80, 200, 200}
+	for _, region := range sitQuick(t, x, "phase calm 60s").Regions {
+		require.Less(t, region.P99Ms, uint64(700))
+	}
+}
+
 func TestFastPathFullMachinesGiveUpQuickBlocks(t *testing.T) {
 	t.Parallel()
 	x := DefaultExam()
