@@ -14,8 +14,8 @@ import (
 const (
 	// busyShare keeps validators at that work for at most one part in so many of their time.
 	busyShare = 3
-	// Fewer quick blocks in a turn than this would gain nothing.
-	fewestQuickBlocks = 3
+	// Fewer blocks in a turn than this are not worth overlapping, and are spread evenly over it.
+	fewestOverlapped = 3
 )
 
 // distances are a leader's round trips to those who attend, as measured in a turn.
@@ -92,8 +92,8 @@ func (p *Proposer) isStuck(h *height.Height, now time.Duration) bool {
 	return now > max(h.OpenedAt, h.Round.Block.EndedAt())+p.ownSpan(h)+p.Pace.Gap()/2
 }
 
-// isTooBusy reports whether the turn should be one streamed block, which alone keeps full links and cores at work.
-func (p *Proposer) isTooBusy(h *height.Height) bool {
+// affords reports whether validators have time for so many blocks in a period.
+func (p *Proposer) affords(h *height.Height, blocks int) bool {
 	d := p.measure(h)
 	distance := d.toQuorum
 	if distance > p.Pace.LeastSpan() {
@@ -105,5 +105,5 @@ func (p *Proposer) isTooBusy(h *height.Height) bool {
 	if lately := p.Pace.Lately(); lately > cycle*3/2 {
 		cycle = lately
 	}
-	return busyShare*(cycle-distance) > max(p.Pace.Gap(), p.Pace.Period()/fewestQuickBlocks)
+	return busyShare*(cycle-distance) <= max(p.Pace.Gap(), p.Pace.Period()/time.Duration(blocks))
 }

@@ -55,20 +55,21 @@ func (p *Proposer) plan(h *height.Height, t ahead.Target, now time.Duration) (m 
 	}
 	undecided := t.Stream().Position().Height - h.Number
 	quickAt = p.nextCut(h, undecided)
-	if p.isTooBusy(h) {
-		return p.moment(h, t, due), p.halfway(h, t, now)
+	if !p.affords(h, fewestOverlapped) {
+		m = p.moment(h, t, due)
+		return m, p.halfway(h, t, p.isLight(t, m) && p.affords(h, 2), now)
 	}
 	if t.IsNextTurn {
 		due = max(h.OnGrid, now-p.Pace.Period()/2) + p.Pace.Period()
 	}
 	m = p.moment(h, t, max(due, quickAt))
-	isLight := !m.Scarce && t.Lead.IsLight(m.Window) && p.lastTurnBytes <= m.Window/2
+	isLight := p.isLight(t, m)
 	if isLight && t.Place > 0 {
 		// An opening of its own would shut out the last quick block.
 		m.OpenFrom = m.Due
 	}
 	if !isLight {
-		return m, p.halfway(h, t, now)
+		return m, p.halfway(h, t, false, now)
 	}
 	if !p.mayBeQuick(h, t) || max(quickAt, now) >= m.Due || undecided > 0 && p.isStuck(h, now) {
 		return m, pace.Never
@@ -76,18 +77,29 @@ func (p *Proposer) plan(h *height.Height, t ahead.Target, now time.Duration) (m 
 	return m, quickAt
 }
 
+// isLight is false where the turn should be one streamed block, which alone keeps full links and cores at work.
+func (p *Proposer) isLight(t ahead.Target, m lead.Moment) bool {
+	return !m.Scarce && t.Lead.IsLight(m.Window) && p.lastTurnBytes <= m.Window/2
+}
+
 func (p *Proposer) mayBeQuick(h *height.Height, t ahead.Target) bool {
 	return !t.Lead.Opened() && t.Place < h.Parent.MostQuickBlocks() && max(h.Stamp, p.Now()) < h.Parent.LeaseEnd
 }
 
-// halfway is when a busy leader ends its only quick block, or pace.Never. The turn after a skipped round may last two periods,
-// and a ledger without the term would have had a block in between.
-func (p *Proposer) halfway(h *height.Height, t ahead.Target, now time.Duration) time.Duration {
-	at := h.OnGrid - p.Pace.Period()
-	if h.FullCommit == nil || h.FullCommit.Round == 0 || t.IsNextTurn || t.Place > 0 || !p.mayBeQuick(h, t) || now > at+p.Pace.Period()/2 {
+// halfway is when a busy leader ends a quick block, or pace.Never. The turn after a skipped round may last two periods,
+// and a ledger without the term would have had a block in between. Any other turn needs room for two blocks.
+func (p *Proposer) halfway(h *height.Height, t ahead.Target, hasRoomForTwo bool, now time.Duration) time.Duration {
+	period := p.Pace.Period()
+	switch {
+	case h.FullCommit == nil || t.IsNextTurn || !p.mayBeQuick(h, t):
+		return pace.Never
+	case h.FullCommit.Round > 0 && t.Place == 0 && now <= h.OnGrid-period/2:
+		return h.OnGrid - period
+	case hasRoomForTwo && t.Block == h.Round.Block && max(now, p.cutAt+period/2) <= h.OnGrid-period/4:
+		return max(h.OnGrid-period/2, p.cutAt+p.Pace.Gap())
+	default:
 		return pace.Never
 	}
-	return at
 }
 
 // quickOpening stamps a quick block with the present time.

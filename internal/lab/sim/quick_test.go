@@ -280,6 +280,16 @@ func TestFastPathAQuickLedgerDoesNotTakeDistanceForLoad(t *testing.T) {
 	}
 }
 
+// Without quick blocks, the same exam gives 1.4 s.
+func TestFastPathBusyMachinesStillMakeTwoBlocksInATurn(t *testing.T) {
+	t.Parallel()
+	x := DefaultExam()
+	x.Cores, x.Impatient = 1, true
+	for _, region := range sitQuick(t, x, "phase fits 8s\nphase busy 15s\nat 2s for 21s other-work all 3").Regions {
+		require.Less(t, region.P99Ms, uint64(1200))
+	}
+}
+
 func TestFastPathFullMachinesGiveUpQuickBlocks(t *testing.T) {
 	t.Parallel()
 	x := DefaultExam()
