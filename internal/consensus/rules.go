@@ -23,6 +23,8 @@ type Height struct {
 	Patience time.Duration
 	// Beat is the longest that a leader stays silent before its proposal.
 	Beat time.Duration
+	// SpokeAt is when the parent's outline came, if its leader goes on to round 0 of this height, and otherwise 0.
+	SpokeAt time.Duration
 	// Gather is how long the leader of a later round lets transactions reach it.
 	Gather time.Duration
 	// Hurries means that a later round waits for neither Due nor Gather, since its block lets the next leader make quick ones.

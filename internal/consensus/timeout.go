@@ -90,6 +90,9 @@ func (r *Rules) deadline(s Situation) time.Duration {
 	case s.Leader == Quiet:
 		// Leaders that fell silent together share one wait.
 		return s.QuietSince + s.RoundTrip/2 + r.Patience/2
+	case r.round == 0 && r.SpokeAt != 0:
+		// Within a turn, a new height gives the leader no new beat.
+		return min(proposalAt, max(begun, max(r.SpokeAt, s.HeardAt)+r.Beat)) + wait
 	default:
 		return min(proposalAt, max(begun, s.HeardAt)+r.Beat) + wait
 	}

@@ -21,6 +21,8 @@ type Tenure struct {
 	FullTally  *consensus.Tally
 	// EndsAt is the height of the turn's full block by its first leader's word, or 0.
 	EndsAt uint64
+	// LastOutlineAt is when the outline of the turn's newest final block came, or 0.
+	LastOutlineAt time.Duration
 }
 
 // NoteProposal takes a proposal or an outline of the turn's first leader, which may be for a later height.

@@ -86,7 +86,7 @@ func (p *Planner) OpenHeight(parent *ledger.Head, commit *chain.Certificate, now
 	h.Rules = consensus.New(consensus.Height{
 		Number: parent.Height + 1, Schedule: parent.Schedule(0),
 		Self: self, Due: due, Leeway: leeway, Patience: patience, Beat: p.Pace.Beat(), Gather: p.Pace.Gather(), Hurries: parent.Gap() > 0,
-		ClockAllowance: parent.Settings.ClockAllowance, LeaseEnd: parent.LeaseEnd,
+		SpokeAt: h.LastOutlineAt, ClockAllowance: parent.Settings.ClockAllowance, LeaseEnd: parent.LeaseEnd,
 	}, now)
 	h.OnGrid, h.Stamp, h.DueAt = cmp.Or(h.OnGrid, now+place), clock.Add(chain.DurationOf(wait)), h.EnteredAt.Add(chain.DurationOf(wait))
 	h.Benched = h.Leader() != self && p.bench.Holds(h.Member(h.Leader()).Name, now)
@@ -241,6 +241,7 @@ func (p *Planner) OnFinal(h *height.Height, block *chain.Block, took, detour tim
 			p.Pace.Observe(p.Uptime() - h.RoundStart())
 		}
 	}
+	h.LastOutlineAt = h.Round.Block.OutlinedAt()
 	p.Past.Add(block.Body)
 	p.Peers.Judge(append(h.Round.Block.Stream().Chores(), h.Round.Route.Chores()...), p.Uptime())
 	p.Peers.PayForBlock(len(block.Body))
