@@ -39,7 +39,7 @@ These are three runs in turn with `603b128`, at `f4dcf504`, with 15 s of load. *
 On the quick ledger the validator froze while it led (`LEADING=1 FAULT="STOP 0"`). The longest gap was 1.1 s in each run, so the wait for the skip and the next block is nearly all of that p99.
 
 Each calm run among 50 had a gap of 530 to 1,048 ms, even on the quiet host. The three with early votes further up had none above 200 ms.
-A gap of that length suggests that a leader gave way. These runs kept no traces, so the rule of three slow blocks, [below](#when-machines-fill-at-once), is a suspect that has not been cleared.
+A gap of that length suggests that a leader gave way. [Later traces](giving-way.md) found two causes, and that entry has the figures since their cure.
 The two worst runs among 150 were not traced either. They lost two to five times as much processor time as their rivals, but they leave open that a quick ledger does worse on a starved host.
 
 ## Stake that moves switched them off
