@@ -165,7 +165,8 @@ func (r *historyReader) opening(ctx context.Context, closing Answer[uint64], las
 	if err == nil && closing.Value-gain > chain.MaxAmount {
 		err = fmt.Errorf("the history gains more than the account holds, so %w", errLeftOut)
 	}
-	return openingOf(r.Account, closing.Value-gain, Event{Ledger: r.ledger.domain.Ledger, Height: height, Time: r.Since}), err
+	// Nothing proves a balance at a time after the newest block.
+	return openingOf(r.Account, closing.Value-gain, Event{Ledger: r.ledger.domain.Ledger, Height: height, Time: min(r.Since, closing.Time)}), err
 }
 
 func openingOf(account chain.Address, held uint64, place Event) Entry {

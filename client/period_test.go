@@ -26,6 +26,18 @@ func newSparseHistory(t *testing.T) (*world, func(height uint64) chain.Time) {
 	return w, func(height uint64) chain.Time { return times[height] }
 }
 
+func TestAStatementGivesNoBalanceForATimeToCome(t *testing.T) {
+	w, at := newSparseHistory(t)
+	request := client.StatementRequest{Account: bob, Period: client.Period{Since: at(110).Add(chain.Day)}}
+	var listed []client.Entry
+	for entries, err := range client.Statement(t.Context(), w.quill().At(w.ServeIndexed("quill", 110).URL), request) {
+		require.NoError(t, err)
+		listed = append(listed, entries...)
+	}
+	require.Len(t, listed, 1)
+	require.Equal(t, at(110), listed[0].Time)
+}
+
 func TestAPeriodGivesExactlyItsEventsAndTheirBalances(t *testing.T) {
 	w, at := newSparseHistory(t)
 	indexed := w.ServeIndexed("quill", 110)
