@@ -115,6 +115,9 @@ func (l *launch) prepare(ctx context.Context, name string) (request provider.New
 	if err != nil {
 		return request, nil, err
 	}
+	if err := l.funding.readSettings(); err != nil {
+		return request, nil, fmt.Errorf("--init: %w", err)
+	}
 	if err := l.chooseModule(ctx); err != nil {
 		return request, nil, err
 	}

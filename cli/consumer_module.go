@@ -1,11 +1,12 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -65,20 +66,38 @@ func (l *launch) code() (*app.Application, error) {
 	return l.p.application(*l.application)
 }
 
+// readSettings replaces the @FILE of --init with its text.
+func (f *funding) readSettings() error {
+	path, isFile := strings.CutPrefix(f.settings, "@")
+	if !isFile {
+		if f.settings != "" && !json.Valid([]byte(f.settings)) {
+			return errors.New("it is not JSON; put it in single quotes, or for a file write @ before its name")
+		}
+		return nil
+	}
+	text, err := f.p.readDocument(path)
+	if err != nil {
+		return err
+	}
+	// Init would take that for no settings, and it never runs again.
+	if len(bytes.TrimSpace(text)) == 0 {
+		return fmt.Errorf("%s is empty; to launch without settings, leave the flag out", path)
+	}
+	if err := json.Unmarshal(text, new(json.RawMessage)); err != nil {
+		return fmt.Errorf("%s is not JSON: %w", path, err)
+	}
+	f.settings = string(text)
+	return nil
+}
+
 // initialize runs the application's Init on a first state. One from --state has been through that already.
-func (f *funding) initialize(tree *state.Tree, application *app.Application, version uint32, launcher chain.Address) (err error) {
+func (f *funding) initialize(tree *state.Tree, application *app.Application, version uint32, launcher chain.Address) error {
 	if f.predecessor != "" {
 		return nil
 	}
-	settings := []byte(f.settings)
-	if path, isFile := strings.CutPrefix(f.settings, "@"); isFile {
-		if settings, err = os.ReadFile(path); err != nil {
-			return fmt.Errorf("--init: %w", err)
-		}
-	}
 	draft := tree.Draft()
 	defer draft.Discard()
-	if err := application.Initialize(draft, version, launcher, settings); err != nil {
+	if err := application.Initialize(draft, version, launcher, []byte(f.settings)); err != nil {
 		return fmt.Errorf("%s refuses to start with this --init (%s): %w", application.Name, app.FailureCode(err), err)
 	}
 	draft.Commit()
