@@ -16,7 +16,7 @@ import (
 )
 
 // defaultProposalPeriod covers a weekend and a holiday.
-const defaultProposalPeriod = 7 * 24 * time.Hour
+const defaultProposalPeriod = 7 * chain.Day
 
 // officer returns the one key that signs for the sender, as a sender itself.
 func (s signedSender) officer() (signedSender, error) {
@@ -37,7 +37,7 @@ func (s *sending) wrapInProposal(ctx context.Context, ledger *client.Ledger, sen
 		}
 	}
 	proposing := app.Proposing{
-		Account: sender.account, Until: chain.TimeOf(time.Now().Add(s.proposeFor)),
+		Account: sender.account, Until: chain.TimeOf(time.Now()).Add(s.proposeFor),
 		Intent: app.Intent{Operations: s.draft.Operations, Memo: s.draft.Memo},
 	}
 	s.draft.Operations, s.draft.Memo = []chain.Operation{app.Propose.With(proposing)}, ""
@@ -51,11 +51,16 @@ func (s *sending) printProposal(receipt *client.Receipt) error {
 			number = event.Subject
 		}
 	}
+	// The name is only this home's, so the other officers get the address.
+	account, err := s.p.Home.Account(s.from)
+	if err != nil {
+		return err
+	}
 	// A bare receipt could pass for that of the proposed transaction.
 	return s.p.Printf(map[string]any{"proposal": json.Number(number), "receipt": receipt},
 		"This is now proposal %s of %s, and nothing else has happened yet. The other officers run:\n"+
-			"  harbor account show %[2]s --ledger %[3]s\n  harbor account approve %[1]s --ledger %[3]s --from %[2]s --sign-with KEY",
-		number, s.from, receipt.Ledger)
+			"  harbor account show %[4]v --ledger %[3]s\n  harbor account approve %[1]s --ledger %[3]s --from %[4]v --sign-with KEY",
+		number, s.from, receipt.Ledger, account)
 }
 
 func (p *program) accountApproveCommand() *cobra.Command {

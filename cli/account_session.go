@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -26,9 +27,13 @@ It can spend nothing but what --spend allows, and the fees that it pays count to
 	command.Flags().StringSliceVar(&session.Operations, "allow", nil, "the `operations` that it may send, as harbor app show lists them")
 	budgets := command.Flags().StringArray("spend", nil, "the most that it may spend in all: an `amount` of the ledger's own currency, or ASSET=AMOUNT")
 	command.Flags().BoolVar(&session.PaysFees, "pays-fees", false, "let it sign for the account as the --payer of others' transactions")
-	period := command.Flags().Duration("for", 24*time.Hour, "how long the session lasts, from now")
+	var period chain.Duration
+	command.Flags().TextVar(&period, "for", chain.Day, "the `period` for which the session lasts from now, such as 30m, 12h or 7d")
 	command.MarkFlagsOneRequired("allow", "pays-fees")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if period == 0 || period >= chain.Never {
+			return errors.New("--for must be a period that is above zero and ends, such as 12h or 7d")
+		}
 		if session.Key, err = p.Home.Account(*key); err != nil {
 			return err
 		}
@@ -39,7 +44,7 @@ It can spend nothing but what --spend allows, and the fees that it pays count to
 			}
 			session.Budgets = append(session.Budgets, budget)
 		}
-		session.Until = chain.TimeOf(time.Now().Add(*period))
+		session.Until = chain.TimeOf(time.Now()).Add(period)
 		if err := session.Check(); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/sleep"
@@ -25,7 +26,7 @@ type sending struct {
 	draft   client.Draft
 	parties
 	printsSigned, dryRun, proposes bool
-	proposeFor                     time.Duration
+	proposeFor                     chain.Duration
 	// signOnly is set by each of those three. It means that the operations do not run now.
 	signOnly bool
 	// isDescribed means that the operations were written by the ledger's own description.
@@ -47,7 +48,7 @@ func (p *program) sending(command *cobra.Command) *sending {
 	s.holdingFlag(&s.printsSigned, "sign-only", "print the signed transaction, for harbor tx send, and do not send it")
 	s.holdingFlag(&s.dryRun, "dry-run", dryRunUsage)
 	s.holdingFlag(&s.proposes, "propose", "only propose this to the --from account's other keys, for harbor account approve")
-	flags.DurationVar(&s.proposeFor, "propose-for", defaultProposalPeriod, "how long a proposal stays open, at most 720h")
+	flags.TextVar(&s.proposeFor, "propose-for", defaultProposalPeriod, "the `period` for which a proposal stays open, at most 30d")
 	command.MarkFlagsMutuallyExclusive("sign-only", "dry-run")
 	return s
 }
@@ -126,6 +127,8 @@ func (s *sending) completeDraft(operations []chain.Operation) error {
 		return fmt.Errorf("--expires-in must be above zero and at most %v; to sign for later, use --expires-at", chain.MaxTxLifetime)
 	case s.command.Flags().Changed("propose-for") && !s.proposes:
 		return errors.New("--propose-for needs --propose")
+	case s.proposeFor == 0 || s.proposeFor > app.MaxProposalLifetime:
+		return fmt.Errorf("--propose-for must be above zero and at most %v", app.MaxProposalLifetime)
 	case len(s.draft.Memo) > chain.MaxMemoBytes:
 		return fmt.Errorf("--memo has %d bytes, over the limit of %d; shorten it", len(s.draft.Memo), chain.MaxMemoBytes)
 	case !utf8.ValidString(s.draft.Memo):

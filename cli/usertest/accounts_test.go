@@ -36,7 +36,9 @@ func TestATreasuryOfTwoOfThreeOnTwoLedgers(t *testing.T) {
 	require.Equal(t, first["height"], sh.json("tx send", sh.file(sh.run("tx sign --sign-with bob", file)))["height"])
 
 	// A last approval that would fail leaves its proposal open.
-	sh.run("pay --to dave --amount 5000 --sign-with alice --propose" + treasury)
+	advice := sh.run("pay --to dave --amount 5000 --sign-with alice --propose" + treasury)
+	require.Contains(t, advice, "harbor account show "+address, "other homes may lack the name, or use it for another account")
+	require.Contains(t, advice, "harbor account approve 2 --ledger quill --from "+address)
 	sh.refuse("has not used the proposal up", "account approve 2 --sign-with bob"+treasury)
 	sh.run("account approve 2 --withdraw --sign-with alice" + treasury)
 
