@@ -81,3 +81,9 @@ func TestSigningAloneNeverGoesByARememberedName(t *testing.T) {
 	byID := sent("--to-ledger 1 --asset 1")
 	require.EqualValues(t, []uint32{1, 1}, []uint32{uint32(byID.Ledger), uint32(byID.Asset)})
 }
+
+func TestACurrencyIsNotAllowedToItsOwnLedger(t *testing.T) {
+	w := newWorld(t)
+	w.json("keys new dave")
+	w.refuse("--ledger is the currency's home", "asset allow --ledger quill --to-ledger quill --from dave --sign-only")
+}

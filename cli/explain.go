@@ -87,6 +87,7 @@ var refusalAdvice = map[string]string{
 	"fee_too_low":       "fund or sponsor the sender, or raise --max-fee; a holder without funds can still undelegate all that it has with a validator",
 	"invalid_operation": "check the arguments against `harbor app show`",
 	"not_authorized":    "see the account's keys with `harbor account show`",
+	"malformed":         "a payer, a shared account or a session needs version 5 of Harbor's rules, so see RULES in `harbor status`",
 	"pool_full":         "try again shortly",
 	"after_failed":      "look up the transaction that --after names, with `harbor tx show`",
 	"halted":            "see `harbor status`",

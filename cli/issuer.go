@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -90,6 +91,9 @@ func (p *program) allowCommand(verb, short, outcome string, allowed bool) *cobra
 	destination := requiredFlag(command, "to-ledger", "the other ledger's `name` or id")
 	wait := command.Flags().Duration("wait", time.Minute, "how long to wait until the provider, which enforces it, has heard; with 0, do not wait")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *destination == *ledger {
+			return errors.New("--ledger is the currency's home, to which it can always go; name another ledger with --to-ledger")
+		}
 		ctx := command.Context()
 		c, err := p.Connect()
 		if err != nil {

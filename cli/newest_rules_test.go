@@ -25,3 +25,8 @@ func TestALaunchNamesWhatTheProvidersRulesLack(t *testing.T) {
 		require.Contains(t, failure, cause)
 	}
 }
+
+func TestAnOldNodesRefusalOfANewTransactionIsExplained(t *testing.T) {
+	refusal := &client.Refusal{Code: "malformed", Detail: "the transaction has a malformed encoding: 157 bytes follow the value"}
+	require.ErrorContains(t, explainRefusal(refusal), "needs version 5 of Harbor's rules")
+}
