@@ -203,6 +203,7 @@ func TestALedgerOfModulesLivesOnWithoutItsBuilder(t *testing.T) {
 	// A new follower replays through both versions. One validator loses all that it had, and another's files rot.
 	url, stop := sh.plainHome().startFollower("game")
 	player.awaitTotal(url, "game", height, 1010)
+	require.EqualValues(t, 1010, sh.plainHome().json("query total --ledger game --node", url)["answer"], "it serves the module too")
 	stop()
 	if confine.Check() == nil {
 		require.Contains(t, sh.plainHome().lastWordsOfAFollower("game"), "the confined process that ran game has ended (signal: killed)")

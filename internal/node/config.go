@@ -26,6 +26,8 @@ type Config struct {
 	// LoadModule gets each module that the ledger comes to. Modules is the folder from which the API serves them.
 	LoadModule func(context.Context, chain.Hash) (*app.Application, error)
 	Modules    shelf.Shelf
+	// OwnModules has those that a confined node has fetched, since it cannot write to Modules.
+	OwnModules shelf.Shelf
 	// Validator is the name that the node is judged by, whatever its keys. A follower has none.
 	Validator string
 	// OpenSigner is nil for a follower. It is called before Dir is opened, and the node closes what it returns.

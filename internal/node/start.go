@@ -132,8 +132,8 @@ func (n *Node) startAPI() (err error) {
 		}
 	}
 	n.api, err = server.Listen(n.config.APIListen, service{n}, server.Options{
-		FirstStates: n.config.FirstStates, Modules: n.config.Modules, Scratch: n.config.Dir, Endorse: n.endorse, History: history,
-		Metrics: n.metrics.registry, Root: n.pages(), Log: n.config.Log,
+		FirstStates: n.config.FirstStates, Modules: n.config.Modules, OwnModules: n.config.OwnModules, Scratch: n.config.Dir,
+		Endorse: n.endorse, History: history, Metrics: n.metrics.registry, Root: n.pages(), Log: n.config.Log,
 	})
 	return err
 }

@@ -127,7 +127,8 @@ func (s Site) guardModules(config *node.Config, first *order) {
 }
 
 func (s Site) loadConfined(config *node.Config) {
-	config.LoadModule = modules.ConfinedLoader(s.Home, shelf.Shelf(ownShelf(config.Dir)), config.Log)
+	config.OwnModules = shelf.Shelf(ownShelf(config.Dir))
+	config.LoadModule = modules.ConfinedLoader(s.Home, config.OwnModules, config.Log)
 }
 
 // RefuseModules makes a node that is not confined stop with node.ErrNotConfined, before it runs any of a module.

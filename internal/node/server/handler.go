@@ -22,6 +22,8 @@ type Options struct {
 	FirstStates string
 	// Modules is where the node's home keeps modules. Without it the node serves none.
 	Modules shelf.Shelf
+	// OwnModules is where a confined node keeps those that its home lacks.
+	OwnModules shelf.Shelf
 	// Scratch is where an export is written while it is sent. The default is the system's.
 	Scratch string
 	// Endorse returns the validator's signatures of chain.DescriptionDigest. It is nil for a follower.

@@ -42,6 +42,9 @@ func (s *service) GetModule(_ context.Context, request *harborv1.GetModuleReques
 		return lacking
 	}
 	file, err := s.options.Modules.Open(hash)
+	if errors.Is(err, fs.ErrNotExist) && s.options.OwnModules != "" {
+		file, err = s.options.OwnModules.Open(hash)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return lacking
 	} else if err != nil {
