@@ -100,4 +100,4 @@ The row for regions is four seeds of eight phases. It leaves out the users of a 
 ## A fault of the simulator
 
 About one seed in 200 of `harbor-lab sim` broke "fair turns": a backlog drained by 30 KB a block beside a window of 1 MB. A run without costs granted each node infinitely many cores,
-and a backlog's room is in proportion to a ratio of two such numbers. That was not a number, and left the floor of 32 KiB. Real nodes always have a finite grant. With a finite one in the simulator, both seeds that were traced pass, and so do 1,000 more. That change is not in the code.
+and a backlog's room is in proportion to a ratio of two such numbers. That was not a number, and left the floor of 32 KiB. Real nodes always have a finite grant, and simulated ones now do too. The check is unchanged, and 1,000 seeds pass.
