@@ -59,7 +59,7 @@ Release 0.3.0 ran in turn or side by side. Where it has one figure, it ran once.
 | Machines, three times their capacity of at most 3,850 | 90% | 1,157 to 3,847; mean 73% | 3,361 to 3,474; mean 88% | **Missed** |
 | Machines, ten times | 90% | 778 to 1,936, earlier | 2,143 to 3,105; mean 73% | **Missed** |
 | 150 simulated validators on 30 Mbit/s, 60,000 offered: blocks a second | 0.9 | | 1.00 | Met, by one seed |
-| 150 simulated validators on 0.12 core, 10,000 offered | 0.9 | 0.04, earlier | 0.36 and 0.64, and after 14 s 0.19 and 0.13 | **Missed** |
+| 150 simulated validators on 0.12 core, 10,000 offered | 0.9 | 0.04, earlier | 0.36 and 0.71, and after 14 s 0.56 and 0.63 | **Missed** |
 | 1,950 nodes with restarts | Gaps of 5 s, 0.85 blocks a second | 29 s and 0.16 | 23 s and 0.27; 30 s and 0.19 | **Missed** |
 | Ten validators at 10,000 tx/s with bursts and reads, while 30% fail | p99 of 2 s, no wait over 10 s | Not run again | 1,263 ms and 2.0 s, in one run | Met |
 | An idle node among 150, ms a second | 5 | 9, earlier | 9.4, in one run | **Missed** |
@@ -84,9 +84,9 @@ The row for regions is four seeds of eight phases. It leaves out the users of a 
   In the runs that were logged, the long waits follow rounds that are lost as the load begins. Empty blocks fit within a container's quota, so a node's speed reads up to ten times too high and its patience is the least.
   The first large block is then opened too late. Why 0.3.0 suffers less from that was not found. A guess is that each seal now waits for the signer's process, which shares the quota.
 - **Ten times the capacity.** The same false speed opens every door wide in the first seconds, and rounds are lost while that drains. Leaders are still sent about two windows, mostly as shares. Refusals take under a tenth of a node's time.
-- **Among 150 simulated validators, full machines still collapse.** [Blocks grow once they take longer than a period](accepted-is-saved.md#short-of-processors). They then come later still, until rounds fail, and a lost turn lets the next leader take a whole window.
+- **Among 150 simulated validators, full machines lose the pace.** [Blocks grew once they took longer than a period](accepted-is-saved.md#short-of-processors). They then came later still, until rounds failed, and a lost turn let the next leader take a whole window.
   With one seed, 16 s of a settled overload made 0.13 blocks and saved 387 a second. Without that growth it was 0.69 and 1,093, and with a tenth of the shares too, 0.88 and 1,431. Fifteen validators stay on time, and so do not show it.
-  Taking the growth out of the window alone gave 0.56 and 0.63 with two seeds, and saved 918 and 1,018. That change is not in the code.
+  Taking the growth out of the window alone gave 0.56 and 0.63 with two seeds, and saved 918 and 1,018. That is what the code now does.
 - **Restarts on a busy host** cost about 13 core-seconds of handshakes and as much again to start and catch up, against 1.3 spare cores. Only four blocks may be lost. [Pacing did not help](idle-blocks-and-restarts.md#a-restarts-storm).
 - **1,950 nodes** fill the machine before anything restarts, and the host kept both releases waiting for 21 to 64 s of processor time. Of 30,810 payments, release 0.3.0 saved all, and this code all but 1 and all but 252.
   Every audit passed. The runs were not traced, so it is not known whether those payments had been accepted.

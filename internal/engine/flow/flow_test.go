@@ -118,15 +118,15 @@ func TestSlowMachinesGetSmallBlocks(t *testing.T) {
 	require.InEpsilon(t, 240_000*jobsShare, r.BlockBytes(0, r.now), 0.1)
 }
 
-func TestBlocksGrowOnceThePaceIsLostAnyway(t *testing.T) {
-	for took, times := range map[time.Duration]int{time.Second: 1, 1500 * time.Millisecond: 2, time.Minute: 3} {
+func TestLatenessDoesNotMakeBlocksLarger(t *testing.T) {
+	for _, took := range []time.Duration{time.Second, 1500 * time.Millisecond, time.Minute} {
 		r := newRig(t)
 		r.work(5, mega, mega)
 		onTime := r.BlockBytes(0, r.now)
 		for range 7 {
 			r.Pace.Observe(took)
 		}
-		require.InEpsilon(t, times*onTime, r.BlockBytes(0, r.now), 0.001)
+		require.Equal(t, onTime, r.BlockBytes(0, r.now))
 	}
 }
 

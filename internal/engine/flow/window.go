@@ -175,12 +175,12 @@ func (w *Window) CheckedBytes(failed int) int {
 func (w *Window) OwnBytes() int { return w.bytesAt(w.offered) }
 
 func (w *Window) bytesAt(offer Rate) int {
-	bytes := float64(offer/5*4) * w.Span().Seconds()
+	bytes := float64(offer/5*4) * w.Pace.Period().Seconds()
 	return min(max(int(bytes), leastBlockBytes), chain.MaxBlockTxBytes)
 }
 
-// Span is the time whose work one block may hold. Once blocks take longer than a period, smaller ones would not restore the
-// pace, but only pay for their votes more often. The usual time is a median, and can only make blocks larger.
+// Span is the time that a door allows for each block. It grows once blocks take longer than a period, but their size must not:
+// larger blocks are later still, until their rounds fail.
 func (w *Window) Span() time.Duration {
 	period := w.Pace.Period()
 	return min(period+2*max(w.Pace.Usual()-period, 0), 3*period)
