@@ -46,13 +46,13 @@ func (p *purse) spend(line *mempool.Line) []*mempool.Entry {
 }
 
 // ask returns how much more credit to ask for, if so many bytes are still to be sent. It asks seldom and for
-// plenty, since on a full machine a leader's messages cost as much as its transactions.
-func (p *purse) ask(unsent int) int {
+// no less than least, since on a full machine a leader's messages cost as much as its transactions.
+func (p *purse) ask(unsent, least int) int {
 	lacking := p.sent + unsent - p.share - p.asked
 	if lacking <= 0 || p.credit < p.asked/2 {
 		return 0
 	}
-	more := max(lacking*5/4+p.asked/2, chain.MaxTxBytes)
+	more := max(lacking*5/4+p.asked/2, least)
 	p.asked += more
 	return more
 }
@@ -100,10 +100,12 @@ func (f *Forwarder) lot(height uint64, step float64) float64 {
 // isOfProtocol4 goes when release 0.3 no longer has to be a peer.
 func (f *Forwarder) isOfProtocol4(seat int) bool { return f.Peers.RulesOf(seat) == chain.StrictRules }
 
+// askersWanted is about how many entry nodes one block serves, if each asks for plenty.
+const askersWanted = 8
+
 // backOff takes a final block. A full one serves only a few entry nodes, so in a large set those that it has not served
 // ask less and less often. Their demands would otherwise cost each leader more than its transactions do.
 func (f *Forwarder) backOff(height uint64, allowance flow.Allowance) {
-	const askersWanted = 8
 	asked, credit := 0, 0
 	for _, b := range f.sent {
 		if b.height == height {
@@ -128,10 +130,12 @@ func (f *Forwarder) demands(b *batch, left time.Duration) (demands []wire.Credit
 		return nil
 	}
 	coming := min(int(f.arrivals*max(min(left, f.Pace.Period()), 0).Seconds()), max(f.allowance.Held-f.Pool.ReadyBytes(), 0))
-	if bytes := b.fresh.ask(f.unsent.Fresh.Bytes() + coming); bytes > 0 {
+	if bytes := b.fresh.ask(f.unsent.Fresh.Bytes()+coming, chain.MaxTxBytes); bytes > 0 {
 		demands = append(demands, wire.Credit{Height: b.height, Bytes: uint32(bytes)})
 	}
-	if bytes := b.backlog.ask(f.unsent.Backlog.Bytes()); bytes > 0 && !f.backlogRests {
+	// After a stall every node has a small backlog. If each of many asked for plenty, a few would hold all the room and leave it empty.
+	least := chain.MaxTxBytes * askersWanted / max(f.Peers.Members().Len(), askersWanted)
+	if bytes := b.backlog.ask(f.unsent.Backlog.Bytes(), least); bytes > 0 && !f.backlogRests {
 		demands = append(demands, wire.Credit{Height: b.height, Bytes: uint32(bytes), Backlog: true})
 	}
 	return demands
