@@ -46,7 +46,7 @@ func (e *Engine) ProveStanding(nonce chain.Hash, wait time.Duration, done func(*
 // AwaitCurrent calls done, now or once peers have answered, with whether the node's state is recent enough for a reader
 // that has just come.
 func (e *Engine) AwaitCurrent(need standing.Need, done func(isCurrent bool)) {
-	e.standing.Await(need, done)
+	e.standing.Await(e.height, need, done)
 	e.advance()
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/outbox"
+	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/wire"
 )
@@ -43,6 +44,34 @@ func nextToEcho(peers *peerset.Set, wanted, now time.Duration, counts func(*peer
 	})
 }
 
+// echoesAreMany reports whether even the largest third of the power is a crowd.
+func echoesAreMany(peers *peerset.Set) bool {
+	var power uint64
+	set, seats := peers.Members(), peers.ByPower()
+	for _, seat := range seats[:min(len(seats), 2*AskedAtOnce)] {
+		power += set.Members()[seat].Power
+	}
+	return !set.IsOverThird(power)
+}
+
+// slowFor is how long a ledger whose validators answer counts as slow, and not as stalled.
+const slowFor = 6 * pace.GiveUpAfter
+
+// expectsBlock reports whether the ledger is merely slow: a quorum is linked, and hardly any of those leave a question unanswered.
+// Every node is asked for its status all the time. Echoes for that would go from all to a third, and on full machines keep the next block late too.
+//
+// A minority can fall silent to bring those echoes back, but only once blocks are 5 s late anyway.
+func (w *Watcher) expectsBlock(h *height.Height) bool {
+	set, now, silent := w.Peers.Members(), w.Uptime(), 0
+	for _, p := range w.Peers.All() {
+		if p.Seat >= 0 && !isHeard(p, now) {
+			silent++
+		}
+	}
+	return w.touch.WholeSet && set.IsQuorum(set.Power()-w.Peers.Away().Unlinked) && silent < AskedAtOnce &&
+		!w.IsHalted(h.Parent) && now < w.proof.timelyAt+slowFor
+}
+
 // An owedEcho is a follower's. A follower relies on this node's word that it is current, so it counts as a reader here.
 type owedEcho struct {
 	to     *peerset.Peer
@@ -63,12 +92,12 @@ func (w *Watcher) OnEcho(h *height.Height, p *peerset.Peer, echo *wire.Echo) {
 	case len(p.Keys) > 0:
 		// A validator that hears too few others takes a packet only if one of them is current.
 		if w.returnEcho(h, p, echo.Number); p.Seat >= 0 && w.IsHalted(h.Parent) && len(w.proof.readers) == 0 {
-			w.Await(Glance, func(bool) {})
+			w.Await(h, Glance, func(bool) {})
 		}
 	case !slices.ContainsFunc(w.owed, func(o *owedEcho) bool { return o.to == p }):
 		owed := &owedEcho{to: p, number: echo.Number}
 		w.owed = append(w.owed, owed)
-		w.Await(vouch, func(bool) { owed.isDue = true })
+		w.Await(h, vouch, func(bool) { owed.isDue = true })
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	Read
 	// vouch is for a follower, which relies on this node until its next echo.
 	vouch
+	// nextBlock is a Glance that sets off no echoes.
+	nextBlock
 )
 
 const (
@@ -29,6 +31,7 @@ const (
 // So a link of any delay lengthens a read, and never makes its answer older than the call.
 type reader struct {
 	needs, givesUpAt time.Duration
+	asksNobody       bool
 	done             func(isCurrent bool)
 }
 
@@ -40,6 +43,8 @@ func (f *Proof) Await(need Need, now time.Duration, done func(isCurrent bool)) {
 	r := reader{needs: now + ReadMargin, givesUpAt: f.pausedAt + pace.AskEvery, done: done}
 	switch need {
 	case Glance:
+	case nextBlock:
+		r.asksNobody = true
 	case Read:
 		r.givesUpAt = now + pace.AskEvery + 2*min(f.trip, pace.GiveUpAfter)
 	case vouch:
@@ -56,7 +61,7 @@ func (f *Proof) wanted(height uint64) (since time.Duration, isWanted bool) {
 		since, isWanted = f.Touch.lostAt, true
 	}
 	for _, r := range f.readers {
-		if r.needs >= f.Until() {
+		if r.needs >= f.Until() && !r.asksNobody {
 			since, isWanted = max(since, r.needs-proofLasts), true
 		}
 	}

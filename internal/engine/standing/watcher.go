@@ -69,7 +69,7 @@ func NewWatcher(config Config) *Watcher {
 
 // Start takes the time of the node's start.
 func (w *Watcher) Start(at chain.Time) {
-	w.startHeight, w.claims.StartTime = w.Seat.OnDisk().Height, at
+	w.startHeight, w.claims.StartTime, w.proof.timelyAt = w.Seat.OnDisk().Height, at, w.Uptime()
 }
 
 // Stop makes the node answer nobody from now on.
@@ -87,7 +87,12 @@ func (w *Watcher) StaysCaughtUp(span time.Duration) bool {
 func (w *Watcher) InTouch() bool { return w.claims.CaughtUp() && w.Uptime() < w.touch.Until() }
 
 // Await takes a reader, for whom the node asks its peers if its proof has run out. Prove calls done.
-func (w *Watcher) Await(need Need, done func(isCurrent bool)) { w.proof.Await(need, w.Uptime(), done) }
+func (w *Watcher) Await(h *height.Height, need Need, done func(isCurrent bool)) {
+	if need == Glance && echoesAreMany(w.Peers) && w.expectsBlock(h) {
+		need = nextBlock
+	}
+	w.proof.Await(need, w.Uptime(), done)
+}
 
 // OnProven takes an uptime at which, by a proof that a caller asked for, no block above the head was final.
 func (w *Watcher) OnProven(asOf time.Duration) { w.proof.extend(asOf) }
