@@ -86,10 +86,11 @@ The row for regions is four seeds of eight phases. It leaves out the users of a 
 - **Ten times the capacity.** The same false speed opens every door wide in the first seconds, and rounds are lost while that drains. Leaders are still sent about two windows, mostly as shares. Refusals take under a tenth of a node's time.
 - **Among 150 simulated validators, full machines lose the pace.** [Blocks grew once they took longer than a period](accepted-is-saved.md#short-of-processors). They then came later still, until rounds failed, and a lost turn let the next leader take a whole window.
   With one seed, 16 s of a settled overload made 0.13 blocks and saved 387 a second. Without that growth it was 0.69 and 1,093, and with a tenth of the shares too, 0.88 and 1,431. Fifteen validators stay on time, and so do not show it.
-  Taking the growth out of the window alone gave 0.56 and 0.63 with two seeds, and saved 918 and 1,018. That is what the code now does.
+  Taking the growth out of the window alone gave 0.56 and 0.63 with two seeds, and saved 918 and 1,018. That is what the code now does. Half of the growth still collapsed, to 0.25 blocks and 475 saved.
+  The pace is still missed: the onset loses up to three rounds a block, and a settled block takes 0.9 to 2.6 s from when it is due.
 - **Restarts on a busy host** cost about 13 core-seconds of handshakes and as much again to start and catch up, against 1.3 spare cores. Only four blocks may be lost. [Pacing did not help](idle-blocks-and-restarts.md#a-restarts-storm).
 - **1,950 nodes** fill the machine before anything restarts, and the host kept both releases waiting for 21 to 64 s of processor time. Of 30,810 payments, release 0.3.0 saved all, and this code all but 1 and all but 252.
-  Every audit passed. The runs were not traced, so it is not known whether those payments had been accepted.
+  Every audit passed. [A later trace](tracing-a-restart-storm.md) found that accepted payments expired and that echoes kept blocks late. With both mended, the goal is still missed.
 - **An idle node** has [no large cost left](a-regions-failure.md#idle-nodes).
 - **Seed 72176** is 0.5 s late for four transactions. A quarter of the links were cut in the middle of a round, which was lost, and they missed the block after it too.
 - **Seed 71071** failed once in an earlier hundred, and passes now only because its run takes another course. A validator had a withholder's block 3.1 s after the others. Shorter steps between its requests changed nothing.
