@@ -8,6 +8,9 @@ import (
 // LeastSlack is the least time after which a Sender takes a node for silent.
 const LeastSlack = leastSlack
 
+// NeglectedAfter is the least time before each scout that a Sender copies to another node.
+const NeglectedAfter = neglectedAfter
+
 // SetClock replaces the clock by which blocks seem recent and proofs age. Call it before any other method.
 func (c *Client) SetClock(now func() time.Time) { c.verifier.Now = now }
 

@@ -224,6 +224,12 @@ func TestAValidatorThatLostItsSigningKeyGetsAnother(t *testing.T) {
 		return strings.Contains(readText(devnet.LogPath(s.home, "v1")), "WRONG SIGNING KEY")
 	})
 	rotated := ask[struct{ Height uint64 }](s, "harbor validator rotate-key v1 --force").Height
+	eventually(t, "v1's own node has the rotation", func() bool {
+		status, err := devnet.Control(s.home, "v1").Status(t.Context())
+		require.NoError(t, err)
+		report := status.Nodes[0].Report
+		return report != nil && report.CaughtUp && report.Height >= rotated
+	})
 	// Until Quill takes up the new key, v1 is the one fault that it can bear.
 	eventually(t, "quill takes up the new key", func() bool { return s.report("v1", 1).ProviderHeight >= rotated })
 	s.run("harbor validator hold v0")
