@@ -100,6 +100,10 @@ func (d *download) abandonOn(err error) {
 	}
 }
 
+func (d *download) hasPagesOf(height uint64) bool {
+	return d != nil && d.pages != nil && d.height == height
+}
+
 // dropPages deletes what has been made of a large state's chunks, unless that is whole.
 func (d *download) dropPages() {
 	if d != nil && d.pages != nil {

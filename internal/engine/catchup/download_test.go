@@ -11,6 +11,7 @@ import (
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/disk/memdisk"
+	"harbor/internal/storage/largestate"
 	"harbor/internal/storage/state"
 )
 
@@ -110,6 +111,45 @@ func TestChunksOutlastAnOutageWithoutBeingReadAgain(t *testing.T) {
 	l.config.Disk = folder
 	require.True(t, l.runUntil(2*time.Minute, l.offerSnapshot, l.isLevel))
 	require.Equal(t, 60, given)
+}
+
+// halfwayThroughPages has fetched half of a large state, and is now offered a newer one as well.
+func halfwayThroughPages(t *testing.T) (l *laggard, offerBoth func()) {
+	h := steadyHistory(t, 6).withChunks(t, 60)
+	l = newLaggard(t, h, 4, honest, honest, honest)
+	l.config.Snapshots.Large = largestate.Folder{FS: l.config.Disk, Limits: largestate.Usual.Limits}
+	require.True(t, l.runUntil(time.Minute, idle, func() bool { return l.download != nil && l.download.chunks.Left() <= 30 }))
+	offerBoth = func() {
+		for i := range l.peers {
+			l.OnStatus(peer.ID{byte(i)}, &wire.Status{Snapshots: []uint64{h.top() + 300, h.top()}}, 1000)
+		}
+	}
+	offerBoth()
+	return l, offerBoth
+}
+
+func TestAPauseDoesNotCostHalfOfALargeState(t *testing.T) {
+	for name, endsLinks := range map[string]bool{"of the disk": false, "of the links": true} {
+		t.Run(name, func(t *testing.T) {
+			l, offerBoth := halfwayThroughPages(t)
+			if l.requests, l.now = nil, l.now+30*time.Second; endsLinks {
+				for i := range l.peers {
+					l.Unlinked(peer.ID{byte(i)})
+				}
+				offerBoth()
+			}
+			l.runUntil(time.Minute, idle, func() bool { return l.isLevel() || l.restore.height != l.history.top() })
+			require.True(t, l.isLevel())
+		})
+	}
+}
+
+func TestHalfOfALargeStateIsGivenUpIfTheRestNeverComes(t *testing.T) {
+	l, _ := halfwayThroughPages(t)
+	for i := range l.peers {
+		l.peers[i] = silent
+	}
+	require.True(t, l.runUntil(time.Minute, idle, func() bool { return l.restore.height > l.history.top() }))
 }
 
 func TestADownloadThatIsNoLongerNeededIsDeleted(t *testing.T) {

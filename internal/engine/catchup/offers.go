@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -60,7 +61,7 @@ func (s *Sync) chooseSnapshot(head *ledger.Head, now time.Duration) *restore {
 			switch {
 			case height <= above:
 			case from.isValidator() && !from.stalled:
-				if offers[height] += from.weight; offers[height] > offers[best] || offers[height] == offers[best] && height > best {
+				if offers[height] += from.weight; offers[height] > offers[best] || offers[height] == offers[best] && s.byUse(height, best) > 0 {
 					best = height
 				}
 			case next == nil || from.offerAt < next.offerAt:
@@ -74,13 +75,24 @@ func (s *Sync) chooseSnapshot(head *ledger.Head, now time.Duration) *restore {
 	case next == nil:
 		return nil
 	default:
-		best, next.offerAt = slices.Max(next.snapshots), now
+		best, next.offerAt = slices.MaxFunc(next.snapshots, s.byUse), now
 	}
 	r := &restore{height: best, sponsor: next, startedAt: now, steps: steps{progressAt: now}}
 	if best <= worthAbove {
 		r.stuckAfter = new(head.Height)
 	}
 	return r
+}
+
+// byUse ranks a newer snapshot above an older, unless that would throw away part of a large state.
+func (s *Sync) byUse(a, b uint64) int {
+	switch {
+	case s.download.hasPagesOf(a):
+		return 1
+	case s.download.hasPagesOf(b):
+		return -1
+	}
+	return cmp.Compare(a, b)
 }
 
 // stuckAfter is how long blocks may fail to come before any later snapshot will do, and how long a snapshot may

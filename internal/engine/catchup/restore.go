@@ -93,7 +93,10 @@ func (s *Sync) endRestore(head *ledger.Head, now time.Duration) {
 	case now >= s.stuckAt(r):
 		for _, from := range s.asker.sources {
 			if holdsSnapshot(r.height)(from) && (r.sponsor == nil || r.sponsor == from) && (slices.Contains(r.helpers, from) || len(r.helpers) == 0) {
-				from.dropOffer(r.height)
+				// A large state takes minutes, in which the node's own disk or link may well pause. So each source has a second try.
+				if from.stalled || !s.download.hasPagesOf(r.height) {
+					from.dropOffer(r.height)
+				}
 				from.stalled, from.offerAt = true, now
 			}
 		}
