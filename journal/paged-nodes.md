@@ -14,11 +14,11 @@ Most are from before the limits of memory moved, as told below. A second run aft
 | --- | --- | --- |
 | p99 within 5% of a million accounts' | 1,047 to 1,055 ms in four spans, against 1,039 | Met |
 | 768 MiB | 367 at first, and 657 at 10,000 tx/s. A lone validator with its deltas about full peaked at 696 under uniform 10,000 tx/s, and at 640 under 2,000 Zipf afterwards | Met |
-| 1 GiB while it syncs or exports | 660 for a wiped node that ran blocks, and 320 early in an export | Met in those. Serving a sync with full deltas is untried |
+| 1 GiB while it syncs or exports | 660 for a wiped node that ran blocks, and 320 early in an export | Met. A later download peaked at 673, and its servers at 754 |
 | 0.15 cores | 0.23 to 0.29, and 0.18 to 0.19 on a Zen 5 | **Missed** |
 | 50 GB of state a day | 38 in the benchmark, about 43 at the device, and 7 for snapshots | At the limit. No real node ran long enough |
 | Signing 5 s after a kill | 3.6 s | Met |
-| Signing 3 minutes after a wipe | 153 s after running 645 blocks, and 66 s after 324 | Met for those. A whole download is untimed |
+| Signing 3 minutes after a wipe | 153 s after running 645 blocks, and 66 s after 324. [A whole download](#whole-downloads) took 186 s at best | **Missed** when it downloads |
 | 10,000 tx/s within a p99 of 2 s | 1,183 ms for 180 s, with all saved | Met |
 | A million accounts at most 10% dearer than 0.3 | Three runs in turn: a mean of 0.1004 cores before and 0.1007 now, and 180 MiB against 188 | Met |
 
@@ -40,7 +40,7 @@ Most are from before the limits of memory moved, as told below. A second run aft
 An audit at 100 million took 382 s and 380 MiB and found no violation, while the nodes peaked at 394 MiB.
 
 On five busy cores at 10 million, a launch from an export saved its first payment after 59 s, and one from CSV files after 81 s with 392 MiB.
-A takeover took 78 s after an export of 77 s, and no command passed 174 MiB. **Neither was tried at 100 million:** a takeover by four validators needs about 90 GB on one disk.
+A takeover took 78 s after an export of 77 s, and no command passed 174 MiB. Both were [later run at 100 million](#a-launch-and-a-takeover).
 
 With 3.5 million accounts, a wiped new node fetched the state from three of release 0.3, and a wiped node of 0.3 fetched a checkpoint from new ones.
 
@@ -60,6 +60,58 @@ The kernel's reads were over 0.026 of that. Hashing a page without building a tr
 Both together would still miss 0.15, so neither was built.
 
 A page cannot be mended before peers offer their first checkpoint, at turn 263. The node then rebuilt all its pages, and signed after 144 s.
+
+## Whole downloads
+
+These runs had 100 million accounts and 2,000 tx/s of Zipf traffic. Four validators and the load shared four cores of an AMD EPYC (Zen 4).
+Their pages were on one disk, and kept out of the system's cache. Hundreds of other nodes used that disk too. The times are in seconds.
+
+| Link | Loading the first state | Download | Blocks since | Until it signs | Its peak, MiB | Its servers' peak |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 Gbit/s | 58 | 100 | 28 | 186 | 466 | 668 |
+| 1 Gbit/s, with the disk busy for a minute | 56 | 162 | 23 | 241 | 519 | 615 |
+| 1 Gbit/s, with the disk busy for three | 58 | 151 | 227 | 437 | 673 | 669 |
+| 100 Mbit/s, with the disk busy twice | 145 | 229 in vain, then 374 | 125 | 873 | 581 | 754 |
+
+**The aim of 180 s is missed.** Nearly a third of the best run goes on a first state that the node then throws away. The engine cannot start without a state, so curing that is no small change.
+The download ran at 120 to 170 chunks a second, which fills a third of 1 Gbit/s, since the reader checks and stores them in turn. It fills 100 Mbit/s, at 45 a second.
+
+While the disk was busy, the rate fell to four chunks a second. Two such spells each lasted about a minute, so the minute after which a question lapses was suspected first.
+But in a third the node's threads were seen waiting in the kernel's throttle for writes.
+
+### A pause threw the download away
+
+At 100 Mbit/s the disk held the engine for 28 s. A download that stands still for 5 s counts as its sources' fault, so the node dropped their offers, turned to a newer checkpoint, and lost 64% of the state.
+
+Each source of a large state now has a second try, and among offers of equal weight the node prefers the one that it has begun. That needs no new timer.
+`TestAPauseDoesNotCostHalfOfALargeState` fails without either half. A real node, with no load, then kept its download through a freeze of 30 s and a dead link of 20 s. The run at 100 Mbit/s was not repeated.
+
+| Not built | Why not |
+| --- | --- |
+| A wait that grows with the chunks held | A source that trickles could hold a download for days |
+| Preferring the begun checkpoint whatever its weight | One faulty validator could keep the turn by linking again |
+
+### With release 0.3.0
+
+With 3.5 million accounts and 100 tx/s, a wiped node of release 0.3.0 fetched a checkpoint that only new nodes had, and signed after 6 s. A wiped new node whose only peers ran 0.3.0 signed after 8 s.
+All 46,000 payments were saved, and the audit found no violation.
+
+## A launch and a takeover
+
+These had 100 million accounts, on the same four cores while they were busy. All their files were in memory, so the times leave out the disk.
+
+| | A takeover, by one validator | A launch from a copy, by four |
+| --- | --- | --- |
+| `consumer export` | 268 s, 222 MiB | |
+| `consumer launch` | 246 s, 200 MiB | 174 s, 166 MiB |
+| `consumer approve` | 182 s, 170 MiB | 122 s until three had approved side by side |
+| From the launch to the first payment | 478 s | About 545 s, without the break below |
+
+The launch was stopped when its files reached 29 GB, which was all its room. Validators fetch the state from each other while approvers still upload it, so each can hold several copies.
+Three were started again and saved a payment 70 s later. The fourth then fetched the state from them in a minute. A takeover by four needs about 90 GB, and was not run.
+
+In another run, a node under 2,000 tx/s peaked at 498 MiB while it served an export, which took 243 s. It had just restarted, and its files were in memory.
+Two of its peers had by then run for an hour, and peaked at 717 MiB.
 
 The sections below give the earlier runs, and the design.
 
@@ -92,7 +144,7 @@ A second run was built to jump sooner and to run no block meanwhile. It loaded i
 The whole download would have taken 150 s, and the blocks since about 40 more. The link was a fifth full, because servers rested for their waits.
 
 A slow link was tried at a smaller scale, with the same change and ten blocks a second. 3.3 million accounts crossed 10 Mbit/s in 116 s, which is four periods of offers,
-and the node signed after 184 s. A hundred million on 100 Mbit/s would take one period, and are untried.
+and the node signed after 184 s. A hundred million on 100 Mbit/s were tried later, as told above.
 
 ## The aim of 0.15 cores is missed
 
@@ -196,7 +248,8 @@ The thresholds that came are the period of offers, how long requests can hold on
 ## What is left
 
 - A wiped node loads its first state, for about 50 s, before it asks for a newer one.
-- A whole download, a launch and a takeover at 100 million are untimed.
+- A takeover of 100 million accounts by several validators.
+- The engine waits while a download writes to the disk.
 - A reader hashes each entry twice, once in its chunk and once in its page.
 - A node with `--index` copies the first state into temporary pages at each start.
 - A standby's takeover waits for a checkpoint that is being written.
