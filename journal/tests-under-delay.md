@@ -96,3 +96,19 @@ in `TestEverythingMovesInOrderFromANodeThatFailsAfterTakingIt`, the client then 
 The property tests of 22 packages and four scenarios drew fresh seeds in every run, so the same commit could pass and then fail.
 Under `make` they now use 1 and 7, which were fixed before any run with them. `make test RAPID_SEED=0` and `go test ./cmd/harbor-lab -scenario-seed=` draw fresh ones.
 Go's fuzzer cannot be seeded, and the vector code's comparisons with the library still draw freely.
+
+## Devnets get the machine to themselves
+
+Five of six full runs on a busy machine had failed, each in another test. So the packages that start devnets were repeated on ten cores, beside other work, while a probe timed a flush of 100 bytes.
+Its median was about 1 ms. Whenever dozens of devnets ran beside that work, it was 60 to 240 ms, and most waiting threads were in the kernel's throttle for writes. In one such spell a lone validator made about 12 blocks in 10 s, not 50.
+Other programs were reading the same disk heavily, so the full checks alone are probably milder.
+
+| Option | Why not, or why |
+| --- | --- |
+| Longer leases and waits | It changes the timing of some thirty tests |
+| The tests' homes in memory | No kill would fall into a flush, and the signer's check for copies would never meet a real file system |
+| **Run the devnets' packages two at a time, and all that fills the cores afterwards** | Chosen. No test changes. The full checks take some minutes longer |
+
+The punctual packages are also compiled before any of them runs, and only a few run at once. Three tests of `client` failed just while a compiler filled their cores.
+
+[The tests that failed meanwhile](bug-flaky-slow-flushes.md) were mended too.
