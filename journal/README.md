@@ -22,6 +22,7 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [quick-blocks](quick-blocks.md) | The rules for building on undecided blocks. Their model, before the code |
 | [turns](turns.md) | A leader keeps its second and sends blocks ahead |
 | [early-votes](early-votes.md) | Preparing one block early, and what that gains by itself |
+| [giving-way](giving-way.md) | Why a calm quick ledger gave way: TCP passed for a slow link, and distance for load |
 
 ### The signer, and lost disks
 
@@ -60,6 +61,7 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [accepted-is-saved](accepted-is-saved.md) | Each entry node has a share of every block, and refuses what might expire in its queue |
 | [draining-a-queue](draining-a-queue.md) | A late leader takes a whole block unless the ledger is overloaded, and a full node refuses cheaply |
 | [sparing-the-leader](sparing-the-leader.md) | An overloaded leader gets no copies and forgets stale offers. It also says which goals for congestion were met |
+| [tracing-a-restart-storm](tracing-a-restart-storm.md) | What kept blocks late among 1,950 nodes, and why accepted payments expired |
 | [reads-yield](reads-yield.md) | Calls start one at a time, behind the node's own work |
 | [ask-one-peer](ask-one-peer.md) | A missing part is asked of one peer at a time, and on a thin link of nobody |
 | [bounded-recovery](bounded-recovery.md) | Dead leaders are skipped early and blocks are bounded, so a fault costs one short delay |
@@ -213,6 +215,7 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [one-history](one-history.md) | That one model covers transfers, launches and takeovers too |
 | [audit](audit.md) | The audit shares no rule with the node |
 | [independent-check](independent-check.md) | The witness was written from the manual, as a check on the audit and the client |
+| [manual-of-040](manual-of-040.md) | Release 0.4.0, used from its archive and its manual |
 | [real-power-loss](real-power-loss.md) | The paged state and the signer, on machines whose power is cut |
 | [wide-exam](wide-exam.md) | One host starts all the others on one schedule |
 | [changed-tests](changed-tests.md) | Whether the tests that release 0.2.0 changed are still as strict |
@@ -446,4 +449,4 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [witness-mixes-ledgers-after-retirement](bug-witness-mixes-ledgers-after-retirement.md), [witness-skips-consumers](bug-witness-skips-consumers.md), [witness-wants-leaver-running](bug-witness-wants-leaver-running.md)
 - **Tests that failed now and then:**
   [flaky-fuzz-deadline](bug-flaky-fuzz-deadline.md), [flaky-halted-search](bug-flaky-halted-search.md), [flaky-lease-and-pool](bug-flaky-lease-and-pool.md), [flaky-missing-report](bug-flaky-missing-report.md),
-  [flaky-receipts](bug-flaky-receipts.md), [flaky-signing](bug-flaky-signing.md), [flaky-simulator-seeds](bug-flaky-simulator-seeds.md), [flaky-succession](bug-flaky-succession.md)
+  [flaky-receipts](bug-flaky-receipts.md), [flaky-signing](bug-flaky-signing.md), [flaky-simulator-seeds](bug-flaky-simulator-seeds.md), [flaky-slow-flushes](bug-flaky-slow-flushes.md), [flaky-succession](bug-flaky-succession.md)
