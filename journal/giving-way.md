@@ -63,3 +63,23 @@ Within a turn, an honest leader speaks a beat after its last word, whatever the 
 
 The two cures had moved one seed of the simulator's test for a frozen leader to 1,105 ms, over its limit of 1,100. Its ten seeds went from 561 to 1,105 ms to 492 to 864 with this change alone.
 With 2% of packets lost, twelve seeds skipped no round, before or after.
+
+## The goals
+
+These are three runs in turn with release 0.3.0, among 50 validators, with all four changes. Every transaction was saved, and every audit passed. The host withheld at most 24 core-seconds from a round of runs.
+
+| 50 validators | Goal | Release 0.3.0 | Quick blocks |
+| --- | --- | --- | --- |
+| Calm: p50, ms | 300 | 731, 711, 715 | 283, 283, 271 |
+| Calm: p99, ms | 450 | 1,287, 1,255, 1,263 | 405, 411, 411 |
+| The 12 s after the largest freezes: p99, ms | 1,100 | 1,431, 1,415, 1,415 | 911, 951, 963 |
+| Cores a node | 0.16 | 0.057 to 0.064 | 0.132 to 0.136 |
+| Cores of its supervisor, with the signer | | 0.003 to 0.004 | 0.040 to 0.041 |
+| Cores of an idle node, in one run | As before | 0.008 | 0.010 |
+| Cores of its supervisor then | | 0.003 | 0.008 |
+
+On the quick ledger the validator froze while it led (`LEADING=1 FAULT="STOP 0"`). Without the shorter silence, two such runs gave 1,207 and 1,215 ms.
+The goal for cores holds for the node alone. With its signer it is missed, at 0.17 to 0.18.
+
+A profile of 30 validators on a busy machine with AVX-512 showed no one cost to remove. Checking signatures took 21% of their processes' time, serving clients 10%, peers' messages 10%, running blocks 9%,
+Go's scheduler and monitor 14%, and the signer 6%. Of all that, 29% was in the kernel.
