@@ -83,3 +83,28 @@ The goal for cores holds for the node alone. With its signer it is missed, at 0.
 
 A profile of 30 validators on a busy machine with AVX-512 showed no one cost to remove. Checking signatures took 21% of their processes' time, serving clients 10%, peers' messages 10%, running blocks 9%,
 Go's scheduler and monitor 14%, and the signer 6%. Of all that, 29% was in the kernel.
+
+## Larger sets, and CometBFT
+
+**The goal was set for 150 validators, and there it is missed. Of 50, 100 and 150 on one machine, only 50 meet it.** These runs had `WARM_UP=20` and `30`, since round trips that are measured
+while so many nodes start are far too long. The first run of each row is from before the shorter silence.
+
+| Validators | p50, ms | p99, ms | Blocks a second | Cores a node | Cores of the machine |
+| --- | --- | --- | --- | --- | --- |
+| 100 | 305, 321, 303 | 489, 775, 479 | 9.3 to 10.7 | 0.12 to 0.13 | 19 |
+| 150 | 535, 531, 555 | 1,263, 1,103, 1,479 | 3.5 to 3.7 | 0.08 to 0.09 | 19 to 20 |
+
+All nodes work at the same moments, so among 150 a block takes 150 to 280 ms where distance explains 80. Leaders are right to widen the gap, and the cures gain nothing there.
+With 18 s of warm-up, on a host that withheld 82 and 194 core-seconds, 150 had a p99 of 2,623 ms before the two cures and 3,839 after. Never giving way gave 9,407, while it withheld 457.
+`GOGC=200` gave 291 and 463 ms among 100, and 515 and 1,159 among 150, for over 20 MiB more a node. Those are single runs, and it was not taken.
+One start of 150 with `GOMAXPROCS=1` showed no block of the consumer in 48 s. That was not traced.
+
+Release 0.3.0 and the freeze were not run again among 150, and nothing was on separate machines. Both causes would strike there too, but it is not shown that they explain [the wide exam's](wide-exam.md) waits.
+
+CometBFT 0.40.1 ran in the same regions, with 50 equal validators at 2,000 tx/s for 12 s, and no wait after a commit. At 0.42 cores a node, 100 would not fit.
+Its wait ends at the entry node's commit, without a client or a receipt. Each row is one run, so its best setting may be another.
+
+| Peers | Gossip sleep, reaping and flush, ms | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| 6 | 5, 20, 5 | 581 | 893 |
+| 10 | 10, 50, 10 | 684 | 1,032 |
