@@ -422,3 +422,61 @@ The last two were corrected after the runs, and the same records were judged aga
 - The bound of two blocks that become final during a halt. The judge goes by the times in blocks.
 - Passkeys, proposals, invitations and a takeover, which were only tried by hand.
 - Proofs of state, each staker's share of the rewards, shares of turns, pruning, the upgrade from 0.3.0, a checkpoint's expiry, the TypeScript client, and the full size.
+
+## The final code of release 0.4.0
+
+Nodes changed again after that check. Another model that wrote none of the code extended the same earlier recorder and judge anew. They are not in the repository.
+This time the features meet on one ledger: Brightwater has quick blocks, a module, an issued currency, shared accounts and, in run 2, a paged state of 3.6 million accounts.
+**No ledger forked, lost a saved transaction, gave a false value or punished an honest validator.**
+
+Five validators and one on standby run four ledgers. Three have a remote signer, and two of those a standby host. A tunnel delays each link by 8 to 35 ms one way, and stake keeps moving.
+All share four AMD EPYC cores, and their homes are in memory. In each run one validator also double-signs.
+
+| Run | Commit | Seed | Stress on | Faults | Blocks | Of those, quick | Saved transactions |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `f8cc682b` | 201 | Frozen and killed leaders, signers, restores, halts and key rotations | 36 | 3,365 | 2,254 | 70,181 |
+| 2 | `29136fa3` | 202 | Wipes, damaged pages and two new modules. Nodes fetched the paged state four times | 24 | 6,955 | 633 | 23,430 |
+| 3 | `29136fa3` | 203 | Cuts of every kind, signers, two new modules and a retirement | 35 | 2,970 | 1,873 | 28,051 |
+
+`29136fa3` has the final code. Run 1 lacks only its change to downloads of large states. Each ran once, and all 29 checks that it reached held, the audit among them.
+
+| Promise | Looked at, in the three runs | Found |
+| --- | --- | --- |
+| One block at each height, under a quorum | 13,290 blocks, as every node holds them | Held |
+| Saved stays saved, once, and a final status is true | About 105,000 receipts, and every status that was given | Held |
+| An answer is true at its height, and at most 5 s stale | 32,414 answers | Held |
+| Updates in order, or a halt; power equals stake | Every block, with 2 hand-overs past a lease, both in run 1 | Held |
+| No early release | 505 payouts | Held |
+| One exact penalty, and none for the honest | 3 double-signers | Held |
+| A transfer ends once, in order | 4,427 transfers | Held |
+| Only its keys, or a session within its budget, act for an account | 5,056 transactions, 1,012 of them by sessions | Held |
+| Only the issuer mints, up to the cap, and frozen funds stay | A model of each transaction that the recorder signed | Held |
+| A quick block takes no packet and changes no set | 4,760 quick blocks | Held |
+| Events and history are complete, a batch pays each row once, and fees reach the pool | Readers and batches that are killed | Held |
+| A fault costs only time | With an untouched quorum, the longest wait for a block was 6.5 s | Held |
+
+The judge caught all of 52 lies that were planted in the record of run 2. In a first try it caught 51, because one lie changed a memo's mark where it was meant to change a payment.
+
+`scripts/upgrade.sh` from release 0.3.0 passed at `401fd902` and at `29136fa3`, each time with 36,000 receipts.
+
+### What the trial runs showed
+
+Eight trial runs with faults came first, on earlier code, and saved 237,293 transactions. Six had their homes on the machine's shared disk. None showed a loss or a wrong answer, but these checks fired:
+
+| What fired | Cause | What was done |
+| --- | --- | --- |
+| A wiped node was still catching up 45 s after the last fault | It ran about 7 blocks a second, on cores and a disk that other tests also filled. A node flushes each block. A run of wipes alone gave as few as 16 a second at a mean flush of 35 ms, and 71 to 96 in memory | Nothing. The same seed later passed on the disk, on newer code, which proves no cure. [The manual](../docs/quick-blocks.md#costs) names this cost |
+| In that run, a first host got its shift back only after 56 s | The wait doubles for a host that keeps losing its shift | The manual said 10 s, and was corrected |
+| `tx show` did not end in 25 s, eight times in two runs | On a module's ledger it loads the module at each call, which takes 4 to 7 s on these busy cores. The recorder had been changed to make three or eight calls at once | It again makes one at a time on each ledger. The command is no quicker |
+| An early acknowledgement, and an early horizon | The judge knew no ledger that is launched later. No set before its first has signed there | Corrected |
+| `fee_too_low` for a sender with funds, and `expires_too_soon` for a forged transaction | The same mistakes of the judge as in the check above | Corrected |
+| An accepted transaction was never saved, twice in a run without faults | The judge did not allow that keys can lose their right meanwhile | It now excuses a change of keys, and any transaction of a session |
+
+Nobody else has checked those corrections. All were made before the three runs.
+
+### Not covered this time
+
+- Flushes, full disks, wrong clocks, downtime, and validators that lie in any other way than by a double-sign.
+- The changes that act only in larger sets: a backlog's credit among over eight validators, and echoes among about 48.
+- The second try of a download that has paused, which no fault aimed at. Nor does the record show how many votes were early.
+- Passkeys, proposals, invitations, takeovers, proofs of state, each staker's share of the rewards, shares of turns, pruning, a checkpoint's expiry, and the full size.
