@@ -458,6 +458,7 @@ All share four AMD EPYC cores, and their homes are in memory. In each run one va
 The judge caught all of 52 lies that were planted in the record of run 2. In a first try it caught 51, because one lie changed a memo's mark where it was meant to change a payment.
 
 `scripts/upgrade.sh` from release 0.3.0 passed at `401fd902` and at `29136fa3`, each time with 36,000 receipts.
+At `29136fa3`, `harbor-lab witness --seed 204 --block-gap 70ms` passed its 16 checks on a real disk, over 6,257 blocks, 73,602 receipts and 7 hand-overs.
 
 ### What the trial runs showed
 
