@@ -82,6 +82,22 @@ The signer moved into the supervisor, and every block now passes a congestion co
 
 Every run saved all 60,000 transactions and passed its audit. An earlier build gave 1,375, 1,271 and 1,295 ms, against 1,375, 1,279 and 1,303. So the first row's gap is noise, and no gain.
 
+The final node code, of `29136fa3`, ran for 20 s at a time on hosts that other tenants kept busy. The host's wait is the processor time that they took. In the first three rows it includes a second test.
+
+| Placement | p99 of 0.3.0, ms | Host's wait, s | p99 of 0.4.0, ms | Host's wait, s |
+| --- | --- | --- | --- | --- |
+| 201 | 1,335 | 20 | 1,311 | 4 |
+| 202 | 1,335 | 1,554 | No report | 2,056 |
+| 203 | 1,975 | 795 | 1,943 | 603 |
+| 201 | 1,919 | 204 | 1,823 | 161 |
+| 202 | 1,519 | 72 | 1,631 | 131 |
+| 203 | 1,431 | 48 | 1,455 | 14 |
+
+The missing report is why all three ran again. Its cause is not known, since only the output's last lines were kept. The five pairs differ by -5% to +7%, with a median of -2%.
+
+The second test froze the largest of the 150. As a quick ledger's leader, that gave a p99 of 1,871 and 2,143 ms over the next 10 and 9 s. Its turn came so late that the load ended early, and no audit ran. A third run missed the load altogether.
+Release 0.3.0 gave 1,479 ms over 12 s on the quiet host. So on a machine that it fills, a quick ledger does worse in a freeze than one-second blocks do.
+
 ## Commands of 0.4.0 against 0.3.0
 
 `scripts/command-times.sh bin 1000000 2000 35` ran three times on `603b128b` and on `ac01440c`, in turn, on 32 Zen 3 cores. [The manual](../docs/performance.md#how-long-commands-take) has every row. These differed:
