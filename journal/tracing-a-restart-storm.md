@@ -41,7 +41,23 @@ Each row is one run with the counting build. The host's wait is processor time t
 | Those, and all four cuts below | 0.53 to 0.56 | 0.39 | 10 | 17 | 0 | 4 |
 
 **Six accepted payments still expired,** all on the provider, which made no block for 26 s. They were not traced singly. A restart empties a node's pool, and every provider node restarts.
-A run of the final code lost 2,033 s to other tenants, took 238 s to start, and was stopped.
+A first run of the final code lost 2,033 s to other tenants, took 238 s to start, and was stopped.
+
+### The two releases in turn
+
+The final code (`b8512804`) then ran in turn with 0.3.0, each with its own script and load program. Each figure is that of the ledger that did worst by it. Every audit passed.
+
+| Pair | Release | Blocks a second | Longest gap, s | p50, s | p99, s | Unsaved, of 30,810 | Host's wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.3.0 | 0.06 | 55 | Never saved | Never saved | 14,635 | 851 |
+| 1 | 0.4.0 | 0.34 | 19 | 5.3 | 31 | 0 | 250 |
+| 2 | 0.3.0 | 0.23 | 36 | 18.6 | 50 | 0 | 1 |
+| 2 | 0.4.0 | 0.34 | 19 | 4.6 | 32 | 0 | 1 |
+| 3 | 0.3.0 | 0.43 | 17 | 6.4 | 23 | 0 | 1 |
+| 3 | 0.4.0 | 0.46 | 13 | 3.3 | 22 | 0 | 1 |
+
+The first pair is unfair to 0.3.0, which lost more time to other tenants. 0.4.0 is ahead in the other two as well, but only its p50 lies outside the range of 0.3.0. So a gain in pace is not proven, and the goal is missed.
+No payment expired under 0.4.0. Three runs do not show that none can, so the known issue stays.
 
 ## Where the rest goes
 
