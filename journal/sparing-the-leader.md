@@ -61,7 +61,7 @@ Release 0.3.0 ran in turn or side by side. Where it has one figure, it ran once.
 | 150 simulated validators on 30 Mbit/s, 60,000 offered: blocks a second | 0.9 | | 1.00 | Met, by one seed |
 | 150 simulated validators on 0.12 core, 10,000 offered | 0.9 | 0.04, earlier | 0.36 and 0.71, and after 14 s 0.56 and 0.63 | **Missed** |
 | 1,950 nodes with restarts | Gaps of 5 s, 0.85 blocks a second | 29 s and 0.16 | 23 s and 0.27; 30 s and 0.19 | **Missed** |
-| Ten validators at 10,000 tx/s with bursts and reads, while 30% fail | p99 of 2 s, no wait over 10 s | Not run again | 1,263 ms and 2.0 s, in one run | Met |
+| Ten validators at 10,000 tx/s with bursts and reads, while 30% fail | p99 of 2 s, no wait over 10 s | [Below](#faults-at-10000-transactions-a-second) | 1,263 ms and 2.0 s, in one run | Met |
 | An idle node among 150, ms a second | 5 | 9, earlier | 9.4, in one run | **Missed** |
 | Simulated failures and returns in three regions: p99 | 2 s | 2,143 ms as a cable is cut | 1,855 ms, but 2,175 for one seed's returning region | **Missed** in one phase of 32 |
 | Fresh random exams that pass | 500 | | 499, from seed 72000 | **Missed** |
@@ -77,6 +77,23 @@ The row for regions is four seeds of eight phases. It leaves out the users of a 
 | 30% of the power freezes | 2,055 | 1,995 |
 | A burst to 20,000 tx/s | 1,381 | 1,387 |
 | 30% of the power withholds | 3,283 | 3,103 |
+
+### Faults at 10,000 transactions a second
+
+`scripts/overload.sh faults` later ran on the final code (`b8512804`), in turn with 0.3.0, on a 32-core AMD EPYC (family 25). Both used the newer script and reader. The waits are those of the loaded ledger, without the bursts' own transactions.
+The host's wait is processor time that other tenants took during a run of both sizes.
+
+| Validators | Release | p99 as 30% die, ms | As they stall | As they return empty | Longest wait, s | Reads that failed, % | Host's wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 | 0.3.0 | 1,111; 1,111; 1,063 | 1,215; 1,127; 1,159 | 1,071; 1,071; 1,071 | 2.1 | 25 to 27 | 77; 134; 2 |
+| 10 | 0.4.0 | 1,079; 1,079; 1,071 | 1,335; 1,207; 1,847 | 1,079; 1,071; 1,071 | 2.1 | 26 to 27 | 152; 8; 16 |
+| 50 | 0.3.0 | 3,775; 3,631; 2,207 | 4,607; 3,759; 1,615 | 2,415; 3,407; 1,543 | 6.7 | 33 to 44 | 77; 134; 2 |
+| 50 | 0.4.0 | 2,271; 1,519; 1,431 | 3,503; 1,551; 3,103 | 3,439; 1,519; 2,431 | 6.3 | 37 to 46 | 152; 8; 16 |
+
+Every ledger kept a block a second, and every audit passed. The two other ledgers' p99 stayed under 1.7 s.
+
+- **Among ten, both releases meet the goal,** so this script shows no gain there. In the stall, 0.4.0 was slower in all three pairs, once by 0.7 s. That is not traced.
+- **Among 50, the goal of 2 s is missed** in two runs of three, and by 0.3.0 in all three. The releases' ranges overlap in every phase.
 
 ## Why the rest is missed
 
