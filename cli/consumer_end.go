@@ -141,9 +141,16 @@ func (p *program) awaitEnd(ctx context.Context, id chain.LedgerID, deadline time
 	}
 }
 
-// closedBy returns when a ledger that has just retired should have been closed.
-func closedBy(retired *provider.Ledger) time.Time {
-	return min(retired.Deadline.Time, chain.TimeOf(time.Now())).Std().Add(client.DefaultPatience)
+// closedBy returns when a ledger that has just retired should have been closed. Its deadline has a height too, which
+// a slow provider reaches well after the deadline's time. If that block cannot be read, the time has to do.
+func (p *program) closedBy(ctx context.Context, retired *provider.Ledger) time.Time {
+	retiredAt := retired.Deadline.Time
+	if ledger, err := p.ledger(ctx, chain.ProviderName); err == nil {
+		if block, err := ledger.Header(ctx, retired.Deadline.Height); err == nil {
+			retiredAt = max(retiredAt, block.Header.Time)
+		}
+	}
+	return min(retiredAt, chain.TimeOf(time.Now())).Std().Add(client.DefaultPatience)
 }
 
 var endings = map[string]string{

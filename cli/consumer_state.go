@@ -73,7 +73,7 @@ its holdings of other currencies and its transfers in flight. One node with the 
 		var end *provider.End
 		var unknown error
 		if retired {
-			end, unknown = p.awaitEnd(ctx, record.ID, closedBy(&record))
+			end, unknown = p.awaitEnd(ctx, record.ID, p.closedBy(ctx, &record))
 			// Other nodes may have what the validator's own cannot give.
 			own, _ = ownLastState(ctx, p.Home, config, record.ID)
 		}

@@ -63,7 +63,7 @@ func (f *funding) prepareTakeOver(ctx context.Context, claim chain.Succession, f
 	if err := file.tieTo(ledger.Domain(), &retired.Ledger); err != nil {
 		return fmt.Errorf("%w, or pass --copy for a ledger with a currency of its own", err)
 	}
-	end, err := p.awaitEnd(ctx, line.Heir, closedBy(&retired.Ledger))
+	end, err := p.awaitEnd(ctx, line.Heir, p.closedBy(ctx, &retired.Ledger))
 	if err != nil && !errors.Is(err, errNoEndsYet) {
 		return err
 	}

@@ -17,10 +17,16 @@ And in a run of over 2 s, the test of order takes any one misplaced transaction 
 | Everything moves in order | After 2 s the client sends one transaction ahead as a scout | One may be ahead for each full 2 s that have passed | With a delay of 1.9 s, the old test failed 7 of 8 runs and the new one none. A client that does not sort fails 8 of 8 |
 | A lost signing key | `rotate-key` had its receipt from another node, and the validator's own still named the old key | It waits until that node has the block | Not reproduced on purpose |
 
+## The export did not always wait
+
+The two exports also showed a bug. `consumer export` waited for closings until 10 s after the time of the retirement's deadline. But the deadline has a height too, so a slow provider retires the ledger later than that.
+The export then said at once that the state was not known to be final. `consumer launch --state` waited in the same way.
+
+Both now count from the time of the provider's block at that height, if that is later. `TestAnExportWaitsForClosingsAfterASlowProviderRetiresTheLedger` failed before the change.
+Always waiting 10 s would have been simpler, but it would delay every export of a ledger that nobody can close.
+
 ## What stays
 
-- **`consumer export` may not wait for closings.** It waits until 10 s after the time of the retirement's deadline. But the deadline has a height too, so a slow provider retires the ledger later than that.
-  The export then says at once that the state is not known to be final, which is true. Counting from the block at that height would cure it. No test makes closings late on purpose.
 - **Other waits for a retirement** still allow 90 s. The longest took 70 s, with the delays and slow flushes together.
 - **Three tests of `client`** failed once each under the race detector, beside a compiler, and are unchanged: `TestAHaltIsNotReportedBeforeEveryNodeIsAsked`, `TestASendersOwnPauseCostsItNoConnection` and
   `TestAFollowerWaitsForTheOneNodeThatKeepsItsBlocks`. By reading, each needs a stall of a second or more.
