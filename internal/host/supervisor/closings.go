@@ -27,11 +27,11 @@ type heldClosings struct {
 
 // bringClosings sends the provider this host's closings of a retired ledger, until its last block is settled or ctx ends.
 // It goes on after a success, since the node may fetch a later block, and another key counts once the last set is paid.
-func (s *supervisor) bringClosings(ctx context.Context, genesis *chain.Genesis) {
-	log := s.Log.With("ledger", genesis.Name)
+func (r *retirees) bringClosings(ctx context.Context, genesis *chain.Genesis) {
+	log := r.Log.With("ledger", genesis.Name)
 	// The first try may come before the node has heard of the retirement.
 	for pause := keepEvery / 16; ; pause = min(2*pause, keepEvery) {
-		isSettled, err := s.sendClosings(ctx, genesis)
+		isSettled, err := r.sendClosings(ctx, genesis)
 		if err != nil {
 			log.Debug("the provider has not taken this validator's closing", "cause", err)
 		}
@@ -41,11 +41,11 @@ func (s *supervisor) bringClosings(ctx context.Context, genesis *chain.Genesis) 
 	}
 }
 
-func (s *supervisor) sendClosings(ctx context.Context, genesis *chain.Genesis) (isSettled bool, _ error) {
+func (r *retirees) sendClosings(ctx context.Context, genesis *chain.Genesis) (isSettled bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, client.DefaultPatience)
 	defer cancel()
-	s.askCheckpoint(ctx)
-	c, err := s.connect()
+	r.provider.askCheckpoint(ctx)
+	c, err := r.provider.connect()
 	if err != nil {
 		return false, err
 	}
@@ -55,11 +55,11 @@ func (s *supervisor) sendClosings(ctx context.Context, genesis *chain.Genesis) (
 		return err == nil, err
 	}
 	newest, err := c.Provider().Header(ctx, heard.Height)
-	present := s.verified.Load()
+	present := r.provider.verified.Load()
 	if err != nil || present == nil {
 		return false, err
 	}
-	held := s.closingsOf(ctx, genesis)
+	held := r.closingsOf(ctx, genesis)
 	news := held.news(genesis, heard.Value.Closers, newest.Header.MaturedThrough, present.Set, present.ProviderHeight)
 	failures := make([]error, len(news))
 	var sending sync.WaitGroup
@@ -79,15 +79,15 @@ func sendClosing(ctx context.Context, to *client.Ledger, closing *provider.Closi
 }
 
 // closingsOf returns the closings that a ledger's node has signed, or gathered under release 0.3, even if the node has gone since.
-func (s *supervisor) closingsOf(ctx context.Context, genesis *chain.Genesis) (held heldClosings) {
+func (r *retirees) closingsOf(ctx context.Context, genesis *chain.Genesis) (held heldClosings) {
 	err := errNotReady
-	if l := s.ledger(genesis.Ledger); l != nil {
+	if l := r.fleet.ledger(genesis.Ledger); l != nil {
 		held, err = l.state().process.closings(ctx)
 	}
-	if kept, unkept := ReadLastState(s.Home, genesis.Domain); err != nil && unkept == nil && kept.Header.Height > 0 {
+	if kept, unkept := ReadLastState(r.Home, genesis.Domain); err != nil && unkept == nil && kept.Header.Height > 0 {
 		held = heldClosings{last: &kept.Header}
 	}
-	held.closings = append(held.closings, node.GatheredClosings(s.config.Load().Node(s.Home, genesis).Dir, held.hash(genesis))...)
+	held.closings = append(held.closings, node.GatheredClosings(r.setups.config.Load().Node(r.Home, genesis).Dir, held.hash(genesis))...)
 	return held
 }
 

@@ -56,16 +56,16 @@ func (c *Config) confined(h home.Home, policy confine.Policy, program string, ar
 // ownShelf is where a confined node keeps the modules that its home lacks. Once it exists, the node is always confined.
 func ownShelf(data string) string { return filepath.Join(data, "modules") }
 
-func (s *supervisor) mustConfine(config *Config, genesis *chain.Genesis) bool {
+func (s *starter) mustConfine(config *Config, genesis *chain.Genesis) bool {
 	_, err := os.Stat(ownShelf(config.Node(s.Home, genesis).Dir))
-	return !config.Unconfined && (config.ifNames(genesis) != nil || err == nil || s.runsModule(genesis))
+	return !config.Unconfined && (config.ifNames(genesis) != nil || err == nil || s.outlook.runsModule(genesis))
 }
 
 // publicFolders of a home hold only what every node serves to anyone.
 var publicFolders = []string{"genesis", "states", "modules"}
 
 // confine changes how a node is started, so that it can write only its own ledger's data, and sees only the public home.
-func (s *supervisor) confine(command *child.Command, first *order, genesis *chain.Genesis) (err error) {
+func (s *starter) confine(command *child.Command, first *order, genesis *chain.Genesis) (err error) {
 	config, public := *first.Config, publicHome(s.Home)
 	config.Data = config.dataFolder(s.Home)
 	first.Config, first.Home = &config, public

@@ -27,6 +27,12 @@ const (
 	maxControlConnections = 64
 )
 
+// A controlServer takes orders from the home's owner, and from nobody else.
+type controlServer struct {
+	Options
+	carryOut func(ctx context.Context, verb string, request controlRequest) (controlAnswer, int)
+}
+
 type connectionKey struct{}
 
 // publishRetry is short, since pruning frees a full disk within a moment of the nodes' start.
@@ -34,7 +40,7 @@ const publishRetry = time.Second
 
 // publish makes the file that tells the home's owner how to reach the controls. A full disk only delays
 // that: the nodes must run, so that they can prune.
-func (s *supervisor) publish(ctx context.Context, tasks *sync.WaitGroup, write func() error) error {
+func (s *controlServer) publish(ctx context.Context, tasks *sync.WaitGroup, write func() error) error {
 	err := write()
 	if !disk.IsFull(err) {
 		return err
@@ -48,8 +54,8 @@ func (s *supervisor) publish(ctx context.Context, tasks *sync.WaitGroup, write f
 	return nil
 }
 
-// listenForControl serves the controls until the returned server is closed.
-func (s *supervisor) listenForControl(ctx context.Context, tasks *sync.WaitGroup) (*http.Server, error) {
+// listen serves the controls until the returned server is closed.
+func (s *controlServer) listen(ctx context.Context, tasks *sync.WaitGroup) (*http.Server, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
@@ -66,7 +72,7 @@ func (s *supervisor) listenForControl(ctx context.Context, tasks *sync.WaitGroup
 	}
 	routes := http.NewServeMux()
 	routes.HandleFunc("POST /{verb}", func(w http.ResponseWriter, r *http.Request) {
-		answer, code := s.answerControl(w, r, access.Token)
+		answer, code := s.answer(w, r, access.Token)
 		w.WriteHeader(code)
 		_ = json.NewEncoder(w).Encode(answer) // It fails only if the caller has gone.
 	})
@@ -85,7 +91,7 @@ func (s *supervisor) listenForControl(ctx context.Context, tasks *sync.WaitGroup
 	return server, nil
 }
 
-func (s *supervisor) answerControl(w http.ResponseWriter, r *http.Request, token string) (controlAnswer, int) {
+func (s *controlServer) answer(w http.ResponseWriter, r *http.Request, token string) (controlAnswer, int) {
 	if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+token)) != 1 {
 		return controlAnswer{Error: "only the owner of the validator's home may control it"}, http.StatusUnauthorized
 	}
@@ -95,18 +101,22 @@ func (s *supervisor) answerControl(w http.ResponseWriter, r *http.Request, token
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxControlRequest)).Decode(&request); err != nil {
 		return controlAnswer{Error: "the order cannot be read: " + err.Error()}, http.StatusBadRequest
 	}
-	verb := r.PathValue("verb")
+	return s.carryOut(r.Context(), r.PathValue("verb"), request)
+}
+
+// execute carries out an order, and returns the answer with its HTTP status.
+func (s *supervisor) execute(ctx context.Context, verb string, request controlRequest) (controlAnswer, int) {
 	var data []byte
 	var err error
 	if verb == "inspect" {
-		data, err = s.inspect(r.Context(), request)
+		data, err = s.inspect(ctx, request)
 	} else {
-		err = s.obey(r.Context(), verb, request)
+		err = s.obey(ctx, verb, request)
 	}
 	if err != nil {
 		return controlAnswer{Error: err.Error()}, http.StatusConflict
 	}
-	return controlAnswer{Status: s.status(r.Context(), verb == "status"), Data: data}, http.StatusOK
+	return controlAnswer{Status: s.status(ctx, verb == "status"), Data: data}, http.StatusOK
 }
 
 func (s *supervisor) obey(ctx context.Context, verb string, request controlRequest) error {
@@ -114,12 +124,12 @@ func (s *supervisor) obey(ctx context.Context, verb string, request controlReque
 		return nil
 	}
 	if verb == "check-installed" {
-		return s.checkInstalled(ctx, request.Need)
+		return s.fleet.checkInstalled(ctx, request.Need)
 	}
 	if verb == "keep-keys" {
 		return s.keys.Keep(ctx, request.Keys...)
 	}
-	chosen, err := s.choose(request.Ledgers)
+	chosen, err := s.fleet.choose(request.Ledgers)
 	if err != nil {
 		return err
 	}
@@ -128,18 +138,18 @@ func (s *supervisor) obey(ctx context.Context, verb string, request controlReque
 	case "hold":
 		return each(chosen, func(_ int, l *ledger) error { l.hold(); return nil })
 	case "release":
-		return s.release(ctx, chosen, request.Await)
+		return s.roller.release(ctx, chosen, request.Await)
 	case "roll":
-		return s.roll(ctx, chosen, request.Rotating)
+		return s.roller.roll(ctx, chosen, request.Rotating)
 	case "restart-at":
 		return s.restart.Set(ctx, request.At)
 	case "settle":
-		return s.settleAll(ctx)
+		return s.roller.settleAll(ctx)
 	case "pause-relay", "resume-relay":
-		s.pauseRelays(chosen, verb == "pause-relay")
+		s.fleet.pauseRelays(chosen, verb == "pause-relay")
 		return nil
 	case "block":
-		s.block(ctx, chosen, request.Keys, len(request.Ledgers) == 0)
+		s.fleet.block(ctx, chosen, request.Keys, len(request.Ledgers) == 0)
 		return nil
 	default:
 		return fmt.Errorf("%w %q; restart it with this program", ErrUnknownOrder, verb)

@@ -16,10 +16,10 @@ import (
 )
 
 func TestConnectionsWithoutTheTokenCannotPileUpOnTheControlPort(t *testing.T) {
-	s := new(supervisor)
+	s := new(controlServer)
 	s.Home = home.Home(t.TempDir())
 	require.NoError(t, os.MkdirAll(s.Home.Path("run"), 0o700))
-	server, err := s.listenForControl(t.Context(), new(sync.WaitGroup))
+	server, err := s.listen(t.Context(), new(sync.WaitGroup))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
 	access, err := home.ReadJSON[controlAccess](accessPath(s.Home))
@@ -41,7 +41,7 @@ func TestConnectionsWithoutTheTokenCannotPileUpOnTheControlPort(t *testing.T) {
 }
 
 func TestAFullDiskOnlyDelaysTheControls(t *testing.T) {
-	s := new(supervisor)
+	s := new(controlServer)
 	s.Log = slog.New(slog.DiscardHandler)
 	var tasks sync.WaitGroup
 	outcomes := []error{&os.PathError{Op: "write", Err: syscall.ENOSPC}, nil}

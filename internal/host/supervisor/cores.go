@@ -15,12 +15,12 @@ func isNews(cores, told float64) bool { return math.Abs(cores-told) > max(0.03, 
 
 // shareCores tells each node what the validator's other ledgers use, if that is news to it. The Go runtime
 // knows the validator's cores, under a container's limit too.
-func (s *supervisor) shareCores() {
-	s.sharing.Lock()
-	defer s.sharing.Unlock()
+func (f *fleet) shareCores() {
+	f.sharing.Lock()
+	defer f.sharing.Unlock()
 	var running []*process
 	var total float64
-	for _, l := range s.all() {
+	for _, l := range f.all() {
 		if p := l.state().process; p != nil && l.retired.Load() == nil {
 			running, total = append(running, p), total+p.coresUsed()
 		}

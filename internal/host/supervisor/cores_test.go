@@ -11,7 +11,7 @@ import (
 )
 
 func TestABusyLedgerIsLentWhatTheOthersLeaveAndTakesItBackFromNobody(t *testing.T) {
-	s, shares := new(supervisor), make([]*coreShare, 4)
+	s, shares := new(fleet), make([]*coreShare, 4)
 	for i := range shares {
 		l := new(ledger)
 		l.process, shares[i] = &process{unsent: sleep.NewBell()}, newCoreShare()

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"harbor/chain"
-	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/signingkeys"
 )
 
@@ -33,17 +32,4 @@ func (l *ledger) keyUse(ctx context.Context) (use signingkeys.Use) {
 	}
 	use.IsOver = (isRetired || report != nil && report.Ended) && !report.owesClosing(state, isRetired, l.isSettled())
 	return use
-}
-
-// published is self, unless the provider's node is down or paused.
-func (s *supervisor) published(ctx context.Context) (provider.Validator, error) {
-	c, err := s.connect()
-	if err != nil {
-		return provider.Validator{}, err
-	}
-	defer c.Close()
-	ctx, cancel := context.WithTimeout(ctx, pausedAfter)
-	defer cancel()
-	self, err := s.self(ctx, c)
-	return self.Validator, err
 }

@@ -76,7 +76,7 @@ func (c Control) inspect(ctx context.Context, ledger string, q question) ([]byte
 }
 
 func (s *supervisor) inspect(ctx context.Context, request controlRequest) ([]byte, error) {
-	chosen, err := s.choose(request.Ledgers)
+	chosen, err := s.fleet.choose(request.Ledgers)
 	if err != nil {
 		return nil, err
 	}

@@ -84,7 +84,7 @@ func (p program) or(path string) program {
 }
 
 // programFor returns the installed program that runs a ledger. No program is ever downloaded.
-func (s *supervisor) programFor(installed *installation, config *Config, genesis *chain.Genesis) (program, error) {
+func (s *setups) programFor(installed *installation, config *Config, genesis *chain.Genesis) (program, error) {
 	// Harbor itself runs the provider, and every ledger that was launched from a module.
 	application, isOwn := genesis.Terms.Application, genesis.Ledger == chain.ProviderID || genesis.Module != chain.Hash{}
 	if path, listed := config.Programs[application]; listed && !isOwn {
@@ -117,20 +117,20 @@ func (p program) checkRules(ledger string, reached uint32) error {
 }
 
 // checkProgram returns what would keep a consumer's node that runs now from starting on an installation, or harm any other.
-func (s *supervisor) checkProgram(ctx context.Context, installed *installation, config *Config, l *ledger) error {
-	next, err := s.programFor(installed, config, l.genesis)
+func (r *roller) checkProgram(ctx context.Context, installed *installation, config *Config, l *ledger) error {
+	next, err := r.setups.programFor(installed, config, l.genesis)
 	report := l.state().process.ask(ctx)
 	if report == nil || report.Ended || l.retired.Load() != nil {
 		// A program that is missing does no harm. An old one would, and its supervisor may be about to take over.
 		if next.Applications == nil {
 			return nil
 		}
-		return next.checkRules(l.genesis.Name, node.RulesReached(config.Node(s.Home, l.genesis).Dir))
+		return next.checkRules(l.genesis.Name, node.RulesReached(config.Node(r.Home, l.genesis).Dir))
 	}
 	if err == nil && next.Applications == nil {
-		next.Build, err = askBuild(ctx, s.Home, config.ifNames(l.genesis), next.path)
+		next.Build, err = askBuild(ctx, r.Home, config.ifNames(l.genesis), next.path)
 	}
-	if err == nil && s.runsModule(l.genesis) {
+	if err == nil && r.outlook.runsModule(l.genesis) {
 		err = next.checkRules(l.genesis.Name, report.Rules)
 	} else if err == nil {
 		err = next.Check(next.path, Need{Application: l.genesis.Terms.Application, Version: report.Version, Rules: report.Rules})
@@ -214,19 +214,19 @@ func CheckInstalled(ctx context.Context, h home.Home, config *Config, own Build,
 }
 
 // checkInstalled judges the newest setup, which any node may come to run on, and then the one that a spared node keeps.
-func (s *supervisor) checkInstalled(ctx context.Context, need Need) error {
-	err := s.checkSetup(ctx, s.newestSetup(), need)
-	l := s.ledger(need.Ledger)
+func (f *fleet) checkInstalled(ctx context.Context, need Need) error {
+	err := f.setups.check(ctx, f.setups.newest(), need)
+	l := f.ledger(need.Ledger)
 	if err != nil || l == nil || need.Ledger == chain.ProviderID {
 		return err
 	}
-	if spared := l.spared.Load(); spared != nil && s.checkSetup(ctx, spared, need) != nil {
+	if spared := l.spared.Load(); spared != nil && f.setups.check(ctx, spared, need) != nil {
 		return fmt.Errorf("the last restart left it on a program that lacks version %d of %s; run `harbor validator restart`", need.Version, need.Application)
 	}
 	return nil
 }
 
-func (s *supervisor) checkSetup(ctx context.Context, from *setup, need Need) error {
+func (s *setups) check(ctx context.Context, from *setup, need Need) error {
 	config, installed := *from.config, from.installed
 	if path, listed := config.Programs[need.Application]; listed {
 		config.Programs = map[string]string{need.Application: installed.named[need.Application].or(path).path}

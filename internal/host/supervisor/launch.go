@@ -29,7 +29,7 @@ const (
 
 // A launcher takes one ledger from its proposal to a running node.
 type launcher struct {
-	*supervisor
+	*tracker
 	id      chain.LedgerID
 	wake    sleep.Bell
 	modules *modules.Keeper
@@ -64,18 +64,13 @@ func (l *launcher) run(ctx context.Context) {
 
 // note records where the launch stands, for `validator status`. Nothing means that it is over.
 func (l *launcher) note(step string) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if step == "" {
-		delete(l.launches, l.id)
-	} else if launch := (Launch{Ledger: l.name, ID: l.id, Step: step}); l.launches[l.id] != launch {
-		l.launches[l.id] = launch
+	if l.outlook.noteLaunch(Launch{Ledger: l.name, ID: l.id, Step: step}) {
 		l.Log.Info("launch", "ledger", l.name, "step", step)
 	}
 }
 
 func (l *launcher) advance(ctx context.Context) (done bool, _ error) {
-	c, err := l.connect()
+	c, err := l.provider.connect()
 	if err != nil {
 		return false, err
 	}
@@ -83,7 +78,7 @@ func (l *launcher) advance(ctx context.Context) (done bool, _ error) {
 	answer, err := client.Query(ctx, c.Provider(), provider.LedgerDetailQuery, provider.LedgerRequest{ID: l.id})
 	listed := &answer.Value
 	switch {
-	case errors.Is(err, app.ErrNotFound), listed.State == provider.StateRetired, l.ledger(l.id) != nil:
+	case errors.Is(err, app.ErrNotFound), listed.State == provider.StateRetired, l.fleet.ledger(l.id) != nil:
 		return true, nil
 	case err != nil:
 		return false, err
@@ -104,7 +99,7 @@ func (l *launcher) advance(ctx context.Context) (done bool, _ error) {
 func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provider.LedgerDetail) error {
 	module, isModule := listed.Module()
 	if !isModule {
-		if err := l.checkInstalled(ctx, NeedOf(listed)); err != nil {
+		if err := l.fleet.checkInstalled(ctx, NeedOf(listed)); err != nil {
 			return err
 		}
 	}
@@ -117,11 +112,11 @@ func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provi
 		l.note("its first state is too large to fetch before the launch, so get the file from its launcher; " + byHand + " and --state")
 		return nil
 	}
-	config := l.config.Load()
+	config := l.setups.config.Load()
 	approves := config.AutoApprove && !isModule || config.ApproveModules && isModule
 	// Nobody has agreed to hold more than the default, or to hand a retired ledger's holdings to the first who asks.
 	automatic := approves && listed.StateTerms.LimitMiB <= chain.DefaultStateLimitMiB && listed.Succession == chain.Succession{}
-	place := l.room.Load().Places[listed.FirstState]
+	place := l.states.room.Load().Places[listed.FirstState]
 	if place.Bytes < int64(listed.FirstStateBytes) || place.Large && !place.Approved && !automatic && !l.Home.HasState(listed.FirstState) {
 		l.note("its first state is not fetched before approval, for lack of room; " + byHand)
 		return nil
@@ -132,7 +127,7 @@ func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provi
 	if l.succession != listed.Succession {
 		return errors.New("its first state holds other ledgers' funds that its launch does not account for")
 	}
-	switch self, err := l.self(ctx, c); {
+	switch self, err := l.provider.self(ctx, c); {
 	case err != nil:
 		return err
 	case slices.Contains(listed.Approvals, config.Name):
@@ -147,7 +142,7 @@ func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provi
 				return err
 			}
 		}
-		if err := l.sendAsOperator(ctx, c, provider.Approve.With(provider.Approval{Validator: config.Name, Ledger: l.id})); err != nil {
+		if err := l.provider.sendAsOperator(ctx, c, provider.Approve.With(provider.Approval{Validator: config.Name, Ledger: l.id})); err != nil {
 			return err
 		}
 		l.wake.Ring()
@@ -204,30 +199,6 @@ func (l *launcher) fetchState(ctx context.Context, c *client.Client, listed *pro
 	return errors.New("waiting for a validator that has its first state")
 }
 
-// sendAsOperator sends an approval or a vote that the configuration has made automatic.
-func (s *supervisor) sendAsOperator(ctx context.Context, c *client.Client, approval chain.Operation) error {
-	name, err := s.Home.KeyName(s.config.Load().Operator)
-	if err != nil {
-		return fmt.Errorf("ready, but auto_approve needs the operator's key: %w", err)
-	}
-	key, err := s.Home.Key(name)
-	if err != nil {
-		return err
-	}
-	tx, err := c.Provider().Sign(ctx, key, client.Draft{Operations: []chain.Operation{approval}})
-	if err != nil {
-		return err
-	}
-	receipt, err := c.Provider().Send(ctx, tx)
-	if err == nil && !receipt.Succeeded() {
-		err = errors.New(receipt.Failure)
-	}
-	if err != nil {
-		return fmt.Errorf("the approval failed: %w", err)
-	}
-	return nil
-}
-
 // start runs the node of a ledger that has launched, whether or not this validator approved it.
 func (l *launcher) start(ctx context.Context, c *client.Client, listed *provider.Ledger) error {
 	genesis, err := client.Query(ctx, c.Provider(), provider.GenesisQuery, provider.LedgerRequest{ID: l.id})
@@ -238,13 +209,13 @@ func (l *launcher) start(ctx context.Context, c *client.Client, listed *provider
 		return err
 	}
 	// Once the genesis is saved, a supervisor that starts again runs no node of the ledger that had the slot.
-	if l.vacate(ctx, genesis.Value); ctx.Err() != nil {
+	if l.retirees.vacate(ctx, genesis.Value); ctx.Err() != nil {
 		return ctx.Err()
 	}
 	if err := l.Home.SaveGenesis(genesis.Value); err != nil {
 		return err
 	}
 	l.Log.Info("starting the node of a new ledger", "ledger", l.name, "application", listed.Terms.Application)
-	l.add(false, genesis.Value)
+	l.starter.add(false, genesis.Value)
 	return nil
 }

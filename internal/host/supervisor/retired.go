@@ -9,6 +9,7 @@ import (
 	"harbor/client"
 	"harbor/client/staking"
 	"harbor/internal/host/home"
+	"harbor/internal/sleep"
 )
 
 // A retired ledger's node may still fetch blocks from its peers, so its copy is compared with it this often.
@@ -38,8 +39,18 @@ func (r *runner) isSettled() bool {
 	return record != nil && record.Settled
 }
 
-// readRetirement brings a retired ledger's record up to date. Its node hears of the retirement even if the rest cannot be read.
-func (s *supervisor) readRetirement(ctx context.Context, c *client.Client, l *ledger, listed *staking.Ledger) (err error) {
+// retirees sees retired ledgers to their end. It keeps their records and last states, and brings the provider their closings.
+type retirees struct {
+	Site
+	setups   *setups
+	fleet    *fleet
+	provider *ownProvider
+	// changed wakes keepLastStates.
+	changed sleep.Bell
+}
+
+// readRecord brings a retired ledger's record up to date. Its node hears of the retirement even if the rest cannot be read.
+func (r *retirees) readRecord(ctx context.Context, c *client.Client, l *ledger, listed *staking.Ledger) (err error) {
 	record := &retirement{Ledger: *listed}
 	if l.isSettled() {
 		record.End, record.Settled = l.retired.Load().End, true
@@ -49,18 +60,18 @@ func (s *supervisor) readRetirement(ctx context.Context, c *client.Client, l *le
 			record.End, record.Settled = lineage.Value.End, lineage.Value.End != nil || lineage.Value.Successor != nil
 		}
 	}
-	s.retire(l, record)
+	r.retire(l, record)
 	return err
 }
 
 // retire marks a ledger that the provider has retired, and tells its node. The record goes on the disk, since
 // after a restart the node and the relay are at work before the provider has been read.
-func (s *supervisor) retire(l *ledger, record *retirement) {
+func (r *retirees) retire(l *ledger, record *retirement) {
 	if old := l.retired.Swap(record); old == nil || old.ReportedHeight != record.ReportedHeight || old.Settled != record.Settled {
-		if err := home.WriteJSON(retiredPath(s.Home, record.ID, recordExtension), record); err != nil {
+		if err := home.WriteJSON(retiredPath(r.Home, record.ID, recordExtension), record); err != nil {
 			l.log.Warn("its retirement could not be noted in the home", "cause", err)
 		}
-		s.retirements.Ring()
+		r.changed.Ring()
 	}
 	l.tellRetired()
 }
@@ -75,19 +86,19 @@ func recallRetirement(h home.Home, genesis *chain.Genesis) *retirement {
 }
 
 // keepLastStates keeps a LastState of each retired ledger, until ctx ends.
-func (s *supervisor) keepLastStates(ctx context.Context) {
+func (r *retirees) keepLastStates(ctx context.Context) {
 	for {
 		var again <-chan time.Time
 		began := time.Now()
-		for _, l := range s.all() {
+		for _, l := range r.fleet.all() {
 			if l.retired.Load() != nil {
-				s.keepLastState(ctx, l)
+				r.keepLastState(ctx, l)
 				again = time.After(max(keepEvery, restPerWork*time.Since(began)))
 			}
 		}
 		select {
 		case <-again:
-		case <-s.retirements:
+		case <-r.changed:
 		case <-ctx.Done():
 			return
 		}
@@ -95,16 +106,16 @@ func (s *supervisor) keepLastStates(ctx context.Context) {
 }
 
 // keepLastState warns once of a run of failures. The watch reports a node that is down.
-func (s *supervisor) keepLastState(ctx context.Context, l *ledger) {
+func (r *retirees) keepLastState(ctx context.Context, l *ledger) {
 	l.keeping.Lock()
 	defer l.keeping.Unlock()
 	err := errNotReady
 	if l.state().process != nil {
-		err = KeepLastState(ctx, s.Home, s.nodeOf(l).API, l.genesis)
+		err = KeepLastState(ctx, r.Home, r.setups.nodeOf(l).API, l.genesis)
 	}
 	if record := l.retired.Load(); record != nil && record.End != nil {
-		if kept, unkept := ReadLastState(s.Home, l.genesis.Domain); unkept == nil && kept.Header.Height > 0 && kept.Header.State == record.End.State {
-			err = kept.Publish(s.Home)
+		if kept, unkept := ReadLastState(r.Home, l.genesis.Domain); unkept == nil && kept.Header.Height > 0 && kept.Header.State == record.End.State {
+			err = kept.Publish(r.Home)
 		}
 	}
 	if errors.Is(err, errNotReady) || ctx.Err() != nil {
@@ -117,10 +128,10 @@ func (s *supervisor) keepLastState(ctx context.Context, l *ledger) {
 }
 
 // vacate keeps the last state of the ledger whose ports a new one is about to take. That can be in the very block of its end.
-func (s *supervisor) vacate(ctx context.Context, next *chain.Genesis) {
-	for _, l := range s.all() {
+func (r *retirees) vacate(ctx context.Context, next *chain.Genesis) {
+	for _, l := range r.fleet.all() {
 		if l.genesis.Slot == next.Slot && l.genesis.ProviderHeight < next.ProviderHeight {
-			s.keepLastState(ctx, l)
+			r.keepLastState(ctx, l)
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 func TestANodeThatStartsAsItsLedgerRetiresIsTold(t *testing.T) {
-	s := &supervisor{Options: Options{Home: home.Home(t.TempDir())}, retirements: sleep.NewBell()}
+	s := &retirees{Site: Site{Home: home.Home(t.TempDir())}, changed: sleep.NewBell()}
 	l, orders := new(ledger), filepath.Join(t.TempDir(), "orders")
 	l.spawn = func([]chain.PublicKey) (*process, error) {
 		p := new(process)

@@ -1,11 +1,16 @@
 package supervisor
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/genesis/network"
 	"harbor/internal/host/home"
 	"harbor/internal/host/inquiry"
 	"harbor/internal/host/modules"
@@ -91,4 +96,40 @@ func (s Site) Start(config node.Config) (*node.Node, error) {
 		running.NameBuild(s.Build.Version, s.Build.Commit)
 	}
 	return running, err
+}
+
+// KeptLedgers is Home.Ledgers, but first fetches the provider's genesis again if that is damaged. The
+// network's id in the profile proves it.
+func (s Site) KeptLedgers(ctx context.Context) ([]*chain.Genesis, error) {
+	known, damage := s.Home.Ledgers()
+	if damage == nil || !s.Home.HasNetwork() {
+		return known, damage
+	}
+	s.Log.Warn("fetching the provider's genesis again", "cause", damage)
+	err := withNetwork(s.Home, func(from *client.Ledger) error {
+		genesis, err := from.Genesis(ctx)
+		if err != nil {
+			return err
+		}
+		return s.Home.SaveGenesis(genesis)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w, and it cannot be fetched (%w); run `harbor network join` again", damage, err)
+	}
+	return s.Home.Ledgers()
+}
+
+// ReplaceState fetches a ledger's first state, over any damaged copy.
+func (s Site) ReplaceState(ctx context.Context, genesis *chain.Genesis) error {
+	return withNetwork(s.Home, func(from *client.Ledger) error {
+		return network.ReplaceState(ctx, s.Home, from, genesis.FirstState, network.LongestState)
+	})
+}
+
+func withNetwork(h home.Home, use func(provider *client.Ledger) error) error {
+	c, err := h.Connect(client.Options{})
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(c.Provider()), c.Close())
 }

@@ -14,9 +14,9 @@ import (
 
 func TestOnlyFirstStatesThatSomeLedgerNamesAreKept(t *testing.T) {
 	h := home.Home(t.TempDir())
-	s := &supervisor{Options: Options{Home: h}, ledgers: []*ledger{{}, {}}}
-	s.ledgers[0].genesis, s.ledgers[1].genesis = &chain.Genesis{FirstState: chain.Hash{1}}, &chain.Genesis{FirstState: chain.Hash{2}}
-	s.config.Store(&Config{Name: "v0"})
+	s := &firstStates{Site: Site{Home: h}, setups: new(setups), fleet: &fleet{ledgers: []*ledger{{}, {}}}}
+	s.fleet.ledgers[0].genesis, s.fleet.ledgers[1].genesis = &chain.Genesis{FirstState: chain.Hash{1}}, &chain.Genesis{FirstState: chain.Hash{2}}
+	s.setups.config.Store(&Config{Name: "v0"})
 	files := []struct {
 		what, path string
 		age        time.Duration
@@ -34,7 +34,7 @@ func TestOnlyFirstStatesThatSomeLedgerNamesAreKept(t *testing.T) {
 		require.NoError(t, home.WriteFile(file.path, nil))
 		require.NoError(t, os.Chtimes(file.path, time.Time{}, time.Now().Add(-file.age)))
 	}
-	require.NoError(t, s.tidyStates([]provider.Ledger{{State: provider.StateLaunching, FirstState: chain.Hash{3}}}, time.Now().Add(-time.Second)))
+	require.NoError(t, s.tidy([]provider.Ledger{{State: provider.StateLaunching, FirstState: chain.Hash{3}}}, time.Now().Add(-time.Second)))
 	for _, file := range files {
 		_, err := os.Stat(file.path)
 		require.Equal(t, file.stays, err == nil, file.what)

@@ -2,12 +2,12 @@ package supervisor
 
 import (
 	"context"
-	"maps"
 	"os"
 	"slices"
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/remotesigner"
 	"harbor/internal/host/signed"
 )
@@ -31,20 +31,14 @@ func (state runnerState) describe(node *Node) {
 }
 
 func (s *supervisor) status(ctx context.Context, ask bool) *Status {
-	config := s.config.Load()
-	s.mu.Lock()
-	ledgers, live, leftBy := slices.Clone(s.ledgers), s.live, s.leftBy
+	config := s.setups.config.Load()
 	status := &Status{Validator: config.Name, PID: os.Getpid(), Signer: s.Build.Signer, Launches: []Launch{}}
 	status.Started, status.Version, status.Restart = s.started, s.Build.Version, s.restart.Plan()
-	nodes := s.program.Load()
+	nodes := s.setups.program.Load()
 	status.Outdated = nodes.Version != s.Build.Version || nodes.Commit != s.Build.Commit
-	for _, id := range slices.Sorted(maps.Keys(s.launches)) {
-		status.Launches = append(status.Launches, s.launches[id])
-	}
-	if s.unread != nil && time.Since(s.unreadSince) > adviseAfter {
-		status.Unread = s.unread.Error()
-	}
-	s.mu.Unlock()
+	// A launch ends only after its ledger is listed, so in this order no ledger is missing from both.
+	live, leftBy := s.outlook.describe(status)
+	ledgers := s.fleet.all()
 
 	var whole *remotesigner.Status
 	if ask {
@@ -55,10 +49,10 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 			status.Host = whole.You
 		}
 	}
-	record := s.record.Load()
+	record := s.outlook.record.Load()
 	record.describe(status)
 	for i, launch := range status.Launches {
-		if ask && slices.Contains(live, launch.ID) && s.ledger(launch.ID) == nil {
+		if ask && slices.Contains(live, launch.ID) && s.fleet.ledger(launch.ID) == nil {
 			status.Launches[i].Attendance = s.drifts.judge(launch.ID, ledgers[0].genesis, nil, record)
 		}
 	}
@@ -67,12 +61,12 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	})
 	status.Nodes = make([]Node, len(ledgers))
 	_ = each(ledgers, func(i int, l *ledger) error {
-		state, node := l.state(), s.nodeOf(l)
+		state, node := l.state(), s.setups.nodeOf(l)
 		node.RelayPaused, node.Retired = l.relayPaused.Load(), l.retired.Load() != nil
-		node.Spared, node.Elsewhere, node.Hosts = s.keepsOldProgram(l), l.isElsewhere(), whole.Ledger(node.LedgerID).Hosts
+		node.Spared, node.Elsewhere, node.Hosts = s.setups.keepsOldProgram(l), l.isElsewhere(), whole.Ledger(node.LedgerID).Hosts
 		if ask {
 			node.Report = state.process.ask(ctx)
-			node.KeyOverdue = l.genesis.Ledger != chain.ProviderID && s.isKeyOverdue(ctx, state.process, node.Report)
+			node.KeyOverdue = l.genesis.Ledger != chain.ProviderID && s.provider.isKeyOverdue(ctx, state.process, node.Report)
 			node.OwesClosing = !node.Elsewhere && node.Report.owesClosing(state, node.Retired, l.isSettled())
 			node.AwaitsLaunch = leftBy > 0 && l.genesis.Ledger == chain.ProviderID && lacksNode
 			node.LostData = whole.Ledger(node.LedgerID).Lost || config.Signer == "" && signed.Inspect(s.Home, node.LedgerID).Lost
@@ -108,15 +102,26 @@ func (s *Status) isReady(live []chain.LedgerID) bool {
 	return true
 }
 
-// isKeyOverdue reports whether a consumer's node lacks its key though no update that changes it is on the way.
-func (s *supervisor) isKeyOverdue(ctx context.Context, p *process, report *Report) bool {
-	if report == nil || !report.WrongKey {
-		return false
+// upgradeLacked returns the earliest upgrade that the program of a ledger's node lacks, or nil.
+func (s *supervisor) upgradeLacked(l *ledger, report *Report, record *ownRecord) (lacked *Upgrade) {
+	from := s.setups.of(l)
+	runs, err := s.setups.programFor(from.installed, from.config, l.genesis)
+	has := runs.Applications[l.genesis.Terms.Application]
+	if l.genesis.Ledger == chain.ProviderID {
+		has = provider.Application.Version
 	}
-	if self, err := s.published(ctx); err != nil || report.ProviderHeight < self.KeySince {
-		return false
+	// A program that is missing altogether shows as a node that does not start.
+	if record == nil || err != nil || has == 0 || s.outlook.runsModule(l.genesis) {
+		return nil
 	}
-	// The update may have been applied while the first report was being made.
-	report = p.ask(ctx)
-	return report != nil && report.WrongKey
+	// A node that crashed may have come back on a file that was overwritten since it was last asked.
+	if report != nil {
+		has = max(has, report.Version)
+	}
+	for _, upgrade := range record.upgrades[l.genesis.Ledger] {
+		if upgrade.Version > has && (lacked == nil || upgrade.AtHeight < lacked.AtHeight) {
+			lacked = &upgrade
+		}
+	}
+	return lacked
 }

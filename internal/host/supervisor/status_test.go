@@ -49,14 +49,14 @@ func TestANodeThatRunsAgainAfterCrashesStillOwesItsClosing(t *testing.T) {
 // leaverOf returns the supervisor of a validator that has left.
 func leaverOf(t *testing.T, ledgers ...*ledger) *supervisor {
 	s := newSupervisor(Options{Home: home.Home(t.TempDir())}, nil)
-	s.ledgers, s.leftBy = ledgers, 1
+	s.fleet.ledgers, s.outlook.leftBy = ledgers, 1
 	for _, l := range ledgers {
 		if l.process != nil {
 			l.process.otherHost = func() string { return "" }
 		}
 	}
-	s.config.Store(&Config{Data: DefaultData})
-	s.program.Store(new(installation))
+	s.setups.config.Store(&Config{Data: DefaultData})
+	s.setups.program.Store(new(installation))
 	return s
 }
 
@@ -100,9 +100,9 @@ func TestAWarningDoesNotExcuseALeaverFromItsClosing(t *testing.T) {
 
 func TestALeaverWaitsForALaunchedLedgerThatHasNoNodeYet(t *testing.T) {
 	s := leaverOf(t, endedLedger(t, chain.ProviderID, ""))
-	s.live = []chain.LedgerID{chain.ProviderID}
+	s.outlook.live = []chain.LedgerID{chain.ProviderID}
 	require.True(t, s.status(t.Context(), true).Nodes[0].SafeToStop)
-	s.live = append(s.live, 1)
+	s.outlook.live = append(s.outlook.live, 1)
 	require.False(t, s.status(t.Context(), true).Nodes[0].SafeToStop)
 }
 
@@ -130,7 +130,7 @@ func TestALeaverWaitsUntilTheProviderHasSettledTheLastBlock(t *testing.T) {
 		isSafeAfter := func(change func(*ledgertest.Network)) bool {
 			n.Edit(change)
 			n.Step()
-			require.NoError(t, s.readRetirement(t.Context(), c, l, &staking.Ledger{ID: 1}))
+			require.NoError(t, s.retirees.readRecord(t.Context(), c, l, &staking.Ledger{ID: 1}))
 			return s.status(t.Context(), true).Nodes[0].SafeToStop
 		}
 		require.False(t, isSafeAfter(func(n *ledgertest.Network) {
@@ -158,7 +158,7 @@ func TestTheStatusNamesALossThatKeepsANodeFromClosingItsLedger(t *testing.T) {
 	require.NoError(t, os.RemoveAll(signed.Folder(s.Home, 1)))
 	require.Contains(t, condition(), loss)
 
-	s.leftBy = 0
+	s.outlook.leftBy = 0
 	l.retired.Store(new(retirement))
 	require.Contains(t, condition(), loss, "after the retirement")
 }

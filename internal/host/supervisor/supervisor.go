@@ -11,24 +11,19 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"harbor/api"
 	"harbor/chain"
-	"harbor/internal/crosschain/relay"
 	"harbor/internal/host/home"
 	"harbor/internal/host/signingkeys"
 	"harbor/internal/host/supervisor/diskwatch"
 	"harbor/internal/host/supervisor/restartplan"
-	"harbor/internal/node/waitingroom"
 	"harbor/internal/sleep"
-	"harbor/light"
 )
 
 // Options are what a supervisor needs besides its home's files.
@@ -46,78 +41,50 @@ type Options struct {
 	JSON   bool
 }
 
-type supervisor struct {
+// common is what the parts that start, follow and restart nodes all work on. Each field uses only those above it.
+type common struct {
 	Options
-	started time.Time
-	// config and program are as they were at the start, or at the last roll.
-	config  atomic.Pointer[Config]
-	program atomic.Pointer[installation]
-	restart *restartplan.Planner
-	keys    *signingkeys.Guard
-	profile *home.ProfileKeeper
-	// verified is the newest checkpoint that the provider's node has given.
-	verified atomic.Pointer[light.Checkpoint]
-	// trustFor is the chain.Duration that the provider's settings allow, or 0 until they have been read.
-	trustFor atomic.Uint64
-	// record is nil until the provider has been read.
-	record atomic.Pointer[ownRecord]
-	drifts drifts
-	// addresses has the peer address that each validator now publishes, by name.
-	addresses atomic.Pointer[map[string]string]
-	// damagedStates holds the roots of the first states that nodes could not load.
-	damagedStates sync.Map
-	stateWanted   sleep.Bell
-	// changed wakes the goroutine that follows the provider.
+	outlook  *outlook
+	setups   *setups
+	fleet    *fleet
+	provider *ownProvider
+	keys     *signingkeys.Guard
+	states   *firstStates
+	// changed wakes the tracker.
 	changed sleep.Bell
-	// retirements wakes the one that keeps the retired ledgers' last states.
-	retirements sleep.Bell
-	sharing     sync.Mutex
-	rolling     sync.Mutex
-	http        *http.Client
-	checks      *semaphore.Weighted
-	// room is the places of the first states, as follow last gave them out.
-	room atomic.Pointer[waitingroom.Room]
-	// tidied is when follow last brought the home's profile up to date.
-	tidied time.Time
-	// mended is whether follow has checked the home's geneses.
-	mended bool
+}
 
-	mu sync.Mutex
-	// ledgers is in order of id, with at most one for each slot.
-	ledgers   []*ledger
-	closed    bool
-	relay     *relay.Relay
-	relayMode relay.Mode
-	// pausedAll and blockedAll are what a ledger that launches now starts with.
-	pausedAll  bool
-	blockedAll []chain.PublicKey
-	launches   map[chain.LedgerID]Launch
-	// live is the running and retiring ledgers when the provider was last read, or nil if it never was.
-	live []chain.LedgerID
-	// leftBy is a provider height by which the validator had left for good, or 0.
-	leftBy uint64
-	// unread is why the provider cannot be read though its node is at work, as it has been since unreadSince.
-	unread      error
-	unreadSince time.Time
+// A supervisor passes the operator's orders to its parts, and reports on them. No part knows the supervisor.
+type supervisor struct {
+	common
+	retirees *retirees
+	roller   *roller
+	restart  *restartplan.Planner
+	started  time.Time
+	drifts   drifts
 }
 
 func newSupervisor(options Options, config *Config) *supervisor {
-	s := &supervisor{
-		Options: options, started: time.Now(), changed: sleep.NewBell(), stateWanted: sleep.NewBell(), http: api.NewHTTPClient(),
-		checks: semaphore.NewWeighted(maxChecks), launches: map[chain.LedgerID]Launch{}, retirements: sleep.NewBell(),
-	}
-	s.config.Store(config)
+	site := Site{Home: options.Home, Log: options.Log}
 	// A home without its configuration is being deleted.
 	checkHome := func() error {
-		_, err := os.Stat(ConfigPath(s.Home))
+		_, err := os.Stat(ConfigPath(site.Home))
 		return err
 	}
-	s.profile = &home.ProfileKeeper{Home: s.Home, Log: s.Log, CheckHome: checkHome, HasRun: func() bool { return s.verified.Load() != nil }}
+	s := &supervisor{common: common{Options: options, changed: sleep.NewBell()}, started: time.Now()}
+	s.outlook, s.setups = &outlook{launches: map[chain.LedgerID]Launch{}}, &setups{Options: options}
+	s.setups.config.Store(config)
+	s.fleet = &fleet{Site: site, setups: s.setups, http: api.NewHTTPClient()}
+	s.provider = &ownProvider{Site: site, setups: s.setups, fleet: s.fleet}
+	s.provider.profile = &home.ProfileKeeper{Home: s.Home, Log: s.Log, CheckHome: checkHome, HasRun: func() bool { return s.provider.verified.Load() != nil }}
 	s.keys = &signingkeys.Guard{
-		Home: s.Home, Log: s.Log, CheckHome: checkHome, Published: s.published, Holders: func() []*signingkeys.Holder { return keyHolders(s.all()) },
+		Home: s.Home, Log: s.Log, CheckHome: checkHome, Published: s.provider.published, Holders: func() []*signingkeys.Holder { return keyHolders(s.fleet.all()) },
 	}
+	s.states = &firstStates{Site: site, setups: s.setups, fleet: s.fleet, wanted: sleep.NewBell()}
+	s.retirees = &retirees{Site: site, setups: s.setups, fleet: s.fleet, provider: s.provider, changed: sleep.NewBell()}
+	s.roller = &roller{common: s.common}
 	s.restart = restartplan.Resume(s.Home, s.Log, func(ctx context.Context) (path, version string, _ error) {
-		_, installed, err := s.readInstallation(ctx)
+		_, installed, err := s.roller.readInstallation(ctx)
 		if err != nil {
 			return "", "", err
 		}
@@ -149,24 +116,26 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer func() { err = errors.Join(err, lock.Close()) }()
 
 	s := newSupervisor(options, config)
-	s.program.Store(&installation{program{followLinks(options.Program), options.Build}, pinPrograms(ctx, options.Home, config)})
-	defer s.close()
+	s.setups.program.Store(&installation{program{followLinks(options.Program), options.Build}, pinPrograms(ctx, options.Home, config)})
+	defer s.fleet.close()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var tasks sync.WaitGroup
-	s.startKeepingStates(ctx, &tasks, known)
-	s.add(options.Held, known...)
-	s.reconnect()
-	controls, err := s.listenForControl(ctx, &tasks)
+	s.states.startKeeping(ctx, &tasks, known)
+	starter := &starter{s.common}
+	starter.add(options.Held, known...)
+	s.fleet.reconnect()
+	controls, err := (&controlServer{Options: options, carryOut: s.execute}).listen(ctx, &tasks)
 	if err != nil {
 		return err
 	}
-	s.Log.Info("the validator is running", "version", options.Build.Version, "ledgers", len(s.all()), "address", config.Address)
+	s.Log.Info("the validator is running", "version", options.Build.Version, "ledgers", len(s.fleet.all()), "address", config.Address)
 
-	tasks.Go(func() { s.follow(ctx) })
+	tracker := &tracker{common: s.common, starter: starter, retirees: s.retirees, checks: semaphore.NewWeighted(maxChecks)}
+	tasks.Go(func() { tracker.follow(ctx) })
 	tasks.Go(func() { s.watch(ctx) })
-	tasks.Go(func() { diskwatch.Run(ctx, s.Log, func() string { return s.config.Load().dataFolder(s.Home) }) })
-	tasks.Go(func() { s.keepLastStates(ctx) })
+	tasks.Go(func() { diskwatch.Run(ctx, s.Log, func() string { return s.setups.config.Load().dataFolder(s.Home) }) })
+	tasks.Go(func() { s.retirees.keepLastStates(ctx) })
 	tasks.Go(func() { s.reportReady(ctx) })
 	if s.restart.Await(ctx) {
 		err = ErrRestart
@@ -174,19 +143,11 @@ func Run(ctx context.Context, options Options) (err error) {
 	stop()
 	tasks.Wait()
 	s.keys.Check(context.Background())
-	s.profile.Check()
+	s.provider.profile.Check()
 	s.Log.Info("stopping the nodes")
 	// The order to restart at once may still be waiting for its answer.
 	grace, cancel := context.WithTimeout(context.Background(), askTimeout)
 	defer cancel()
 	_ = controls.Shutdown(grace) // What it leaves open is closed next.
 	return errors.Join(err, controls.Close())
-}
-
-func (s *supervisor) close() {
-	s.mu.Lock()
-	s.closed = true
-	s.relay.Close()
-	s.mu.Unlock()
-	_ = each(s.all(), func(_ int, l *ledger) error { l.close(); return nil })
 }

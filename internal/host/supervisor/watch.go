@@ -20,14 +20,14 @@ const (
 func (s *supervisor) watch(ctx context.Context) {
 	warnings := &warnings{log: s.Log, warnedAt: map[topic]time.Time{}, mayStop: map[chain.LedgerID]bool{}}
 	var seekLateAt time.Time
-	if err := s.config.Load().checkConfinement(s.Home); err != nil {
+	if err := s.setups.config.Load().checkConfinement(s.Home); err != nil {
 		s.Log.Warn("this validator would miss the blocks of any builder's ledger", "cause", err)
 	}
 	for sleep.For(ctx, watchInterval) {
 		s.keys.Check(ctx)
-		s.profile.Check()
-		for _, l := range s.all() {
-			s.setupOf(l).config.Signed(s.Home, l.genesis).NoteRules()
+		s.provider.profile.Check()
+		for _, l := range s.fleet.all() {
+			s.setups.of(l).config.Signed(s.Home, l.genesis).NoteRules()
 		}
 		if err := refreshPublicHome(s.Home); err != nil && warnings.isDue("public", chain.ProviderID) {
 			s.Log.Warn("confined nodes cannot be given the newest profile", "cause", err)
@@ -35,9 +35,9 @@ func (s *supervisor) watch(ctx context.Context) {
 		status := s.status(ctx, true)
 		s.notify(statusLine(status))
 		warnings.tell(status)
-		s.all()[0].state().process.tellConcerns(concernsIn(status))
+		s.fleet.all()[0].state().process.tellConcerns(concernsIn(status))
 		if now := time.Now(); now.After(seekLateAt) {
-			seekLateAt = now.Add(s.warnOfLate(ctx))
+			seekLateAt = now.Add(s.provider.warnOfLate(ctx))
 		}
 	}
 }

@@ -4,6 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbor/chain"
@@ -11,6 +15,93 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/modules"
 )
+
+// An outlook is what the tracker has last learned from the provider, for the other parts to go by.
+type outlook struct {
+	// record is nil until the provider has been read.
+	record atomic.Pointer[ownRecord]
+	// addresses has the peer address that each validator now publishes, by name.
+	addresses atomic.Pointer[map[string]string]
+
+	// No other lock is taken under mu.
+	mu       sync.Mutex
+	launches map[chain.LedgerID]Launch
+	// live is the running and retiring ledgers when the provider was last read, or nil if it never was.
+	live []chain.LedgerID
+	// leftBy is a provider height by which the validator had left for good, or 0.
+	leftBy uint64
+	// unread is why the provider cannot be read though its node is at work, as it has been since unreadSince.
+	unread      error
+	unreadSince time.Time
+}
+
+func (o *outlook) noteLive(live []chain.LedgerID, self *provider.ValidatorDetail) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.live = live
+	if isGone := (self.Status == provider.StatusLeft || self.Status == provider.StatusBanned) && !self.InSet; isGone {
+		o.leftBy = max(self.LeftSetAt, 1)
+	}
+}
+
+func (o *outlook) noteUnread(failure error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.unread == nil {
+		o.unreadSince = time.Now()
+	}
+	o.unread = failure
+}
+
+// noteLaunch forgets a launch that has no step.
+func (o *outlook) noteLaunch(launch Launch) (isNewStep bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if launch.Step == "" {
+		delete(o.launches, launch.ID)
+	} else if isNewStep = o.launches[launch.ID] != launch; isNewStep {
+		o.launches[launch.ID] = launch
+	}
+	return isNewStep
+}
+
+func (o *outlook) liveLedgers() []chain.LedgerID {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.live
+}
+
+// describe adds the launches to a status, and any lasting failure to read the provider.
+func (o *outlook) describe(status *Status) (live []chain.LedgerID, leftBy uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(o.launches)) {
+		status.Launches = append(status.Launches, o.launches[id])
+	}
+	if o.unread != nil && time.Since(o.unreadSince) > adviseAfter {
+		status.Unread = o.unread.Error()
+	}
+	return o.live, o.leftBy
+}
+
+// runsModule reports whether a ledger's version is that of a module, and so says nothing about the installed programs.
+func (o *outlook) runsModule(genesis *chain.Genesis) bool {
+	record := o.record.Load()
+	return genesis.Module != chain.Hash{} || record != nil && record.onModules[genesis.Ledger]
+}
+
+// locate passes the addresses to a consumer's node, if it runs and they are news to it.
+func (o *outlook) locate(l *ledger, p *process) {
+	if p == nil || l.genesis.Ledger == chain.ProviderID {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if addresses := o.addresses.Load(); addresses != nil && !maps.Equal(*addresses, p.want.Addresses) {
+		p.want.Addresses = *addresses
+		p.unsent.Ring()
+	}
+}
 
 // An ownRecord is what the provider holds that bears on this validator, as of the last look.
 type ownRecord struct {
@@ -45,10 +136,10 @@ func (u *Upgrade) warning(ledger string) string {
 }
 
 // keepRecord completes what a look has read, and keeps it for the status.
-func (s *supervisor) keepRecord(ctx context.Context, c *client.Client, self provider.ValidatorDetail, ledgers []provider.Ledger) error {
+func (o *outlook) keepRecord(ctx context.Context, c *client.Client, self provider.ValidatorDetail, ledgers []provider.Ledger) error {
 	motions, err := client.Query(ctx, c.Provider(), provider.VotesQuery, struct{}{})
 	record := &ownRecord{ValidatorDetail: self, upgrades: map[chain.LedgerID][]Upgrade{}}
-	if last := s.record.Load(); self.InSet && last != nil && last.InSet {
+	if last := o.record.Load(); self.InSet && last != nil && last.InSet {
 		record.seatedAt = last.seatedAt
 	} else if self.InSet {
 		record.seatedAt = time.Now()
@@ -68,32 +159,8 @@ func (s *supervisor) keepRecord(ctx context.Context, c *client.Client, self prov
 		record.onModules[listed.ID] = len(listed.Modules) > 0
 	}
 	// The rest is worth having even without the motions.
-	s.record.Store(record)
+	o.record.Store(record)
 	return errors.Join(err, unlisted)
-}
-
-// upgradeLacked returns the earliest upgrade that the program of a ledger's node lacks, or nil.
-func (s *supervisor) upgradeLacked(l *ledger, report *Report, record *ownRecord) (lacked *Upgrade) {
-	from := s.setupOf(l)
-	runs, err := s.programFor(from.installed, from.config, l.genesis)
-	has := runs.Applications[l.genesis.Terms.Application]
-	if l.genesis.Ledger == chain.ProviderID {
-		has = provider.Application.Version
-	}
-	// A program that is missing altogether shows as a node that does not start.
-	if record == nil || err != nil || has == 0 || s.runsModule(l.genesis) {
-		return nil
-	}
-	// A node that crashed may have come back on a file that was overwritten since it was last asked.
-	if report != nil {
-		has = max(has, report.Version)
-	}
-	for _, upgrade := range record.upgrades[l.genesis.Ledger] {
-		if upgrade.Version > has && (lacked == nil || upgrade.AtHeight < lacked.AtHeight) {
-			lacked = &upgrade
-		}
-	}
-	return lacked
 }
 
 // A Slash is a penalty that has cost this validator and its stakers some stake.

@@ -1,0 +1,150 @@
+package supervisor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"net"
+	"os"
+	"slices"
+
+	"harbor/api"
+	"harbor/chain"
+	"harbor/internal/host/child"
+	"harbor/internal/node"
+)
+
+// A starter adds ledgers to the fleet, and starts each process of their nodes.
+type starter struct{ common }
+
+// add starts ledgers. A retired ledger stays readable until a newer one takes
+// its slot, and so its ports. Its data stays even then. One whose genesis was mended replaces itself.
+func (s *starter) add(held bool, geneses ...*chain.Genesis) {
+	for _, genesis := range geneses {
+		rivals := slices.Clone(geneses)
+		for _, l := range s.fleet.all() {
+			if l.genesis.Ledger != genesis.Ledger {
+				rivals = append(rivals, l.genesis)
+			}
+		}
+		if slices.ContainsFunc(rivals, func(other *chain.Genesis) bool {
+			return other.Slot == genesis.Slot && other.ProviderHeight > genesis.ProviderHeight
+		}) {
+			continue
+		}
+		l := &ledger{runner: runner{genesis: genesis, log: s.Log.With("ledger", genesis.Name)}}
+		l.keys, l.isLeftOut = l.keyHolder(), func() bool { return s.setups.of(l).config.leavesOut(genesis) }
+		l.retired.Store(recallRetirement(s.Home, genesis))
+		l.spawn = func(blocked []chain.PublicKey) (*process, error) { return s.spawn(l, blocked) }
+		for _, old := range s.fleet.admit(l, held) {
+			old.close()
+		}
+		_ = l.restart() // A failure is logged, and tried again.
+	}
+}
+
+var nodeCommand = []string{"node", "run", "--supervised"}
+
+// StartsNode reports whether a program's arguments are those with which a supervisor starts a node.
+func StartsNode(arguments []string) bool {
+	return slices.Equal(arguments[:min(len(arguments), len(nodeCommand))], nodeCommand)
+}
+
+func (s *starter) spawn(l *ledger, blocked []chain.PublicKey) (*process, error) {
+	from := s.setups.of(l)
+	genesis, config := l.genesis, from.config
+	program, err := s.setups.programFor(from.installed, config, genesis)
+	if err == nil {
+		err = s.prepareStart(program, config, genesis)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.provider.profile.Check()
+	args := slices.Concat(nodeCommand, []string{"--ledger", genesis.Name, "--home", string(s.Home)})
+	if s.JSON {
+		args = append(args, "--json")
+	}
+	p := &process{domain: genesis.Domain, api: api.Dial(s.fleet.http, config.Node(s.Home, genesis).API)}
+	p.onNotice = func(n notice) {
+		if n.Changed {
+			s.changed.Ring()
+		}
+		if n.Uses != nil {
+			p.used.Store(math.Float64bits(*n.Uses))
+			s.fleet.shareCores()
+			s.outlook.locate(l, p)
+		}
+		if n.LacksState {
+			s.states.noteDamaged(genesis.FirstState)
+		}
+	}
+	command := child.Command{Program: program.path, Args: args, Env: withoutSecrets(validatorTuning()), TimerSlack: TimerSlack(usualNodes), Output: s.Output}
+	first := order{Config: config, Ledger: genesis.Ledger, Blocked: blocked, Signs: true}
+	if record := l.retired.Load(); record != nil {
+		record.tell(&first)
+	}
+	service, err := l.signerService(Site{Home: s.Home, Log: s.Log}, config, s.keys)
+	if err != nil {
+		return nil, err
+	}
+	if s.mustConfine(config, genesis) {
+		if err := s.confine(&command, &first, genesis); err != nil {
+			return nil, errors.Join(err, service.close())
+		}
+	}
+	p.otherHost = service.otherHost
+	command.Serve = func(conn net.Conn) {
+		if err := errors.Join(service.serve(conn), service.close()); err != nil {
+			l.log.Error("the signer has stopped, and starts again with its node", "cause", err)
+		}
+	}
+	// The file may have been replaced between its check and its start.
+	if err = p.start(command, first, func() error { return s.askRules(program, config, genesis) }); p.Process == nil {
+		err = errors.Join(err, service.close())
+	}
+	return p, err
+}
+
+// askRules refuses a program that lacks the rules which a ledger is on, or the signer. Only its path is pinned, so it is asked afresh.
+func (s *starter) askRules(from program, config *Config, genesis *chain.Genesis) (err error) {
+	reached := node.RulesReached(config.Node(s.Home, genesis).Dir)
+	if reached <= chain.FirstRules && from.checkSigner() == nil {
+		return nil
+	}
+	if isRunningProgram(from.path) {
+		from.Build = s.Build
+	} else if from.Build, err = askBuild(context.Background(), s.Home, config.ifNames(genesis), from.path); err != nil {
+		return err
+	}
+	return cmp.Or(from.checkRules(genesis.Name, reached), from.checkSigner())
+}
+
+// isRunningProgram reports whether a path leads to the very file that this process runs, which Linux lets nobody
+// change. To ask that file before and after a node's start would cost more than the start does.
+func isRunningProgram(path string) bool {
+	running, err := os.Stat("/proc/self/exe")
+	if err != nil {
+		return false
+	}
+	named, err := os.Stat(path)
+	return err == nil && os.SameFile(running, named)
+}
+
+// prepareStart refuses a start that would do harm, and writes what the node must find.
+func (s *starter) prepareStart(from program, config *Config, genesis *chain.Genesis) error {
+	if err := s.askRules(from, config, genesis); err != nil {
+		return err
+	}
+	return s.rewriteGenesis(genesis)
+}
+
+// rewriteGenesis mends a file that was damaged while the supervisor ran, before a node reads it.
+func (s *starter) rewriteGenesis(genesis *chain.Genesis) error {
+	if _, damage := s.Home.Genesis(genesis.Ledger); damage != nil {
+		s.Log.Warn("writing a genesis again", "ledger", genesis.Name, "cause", damage)
+		return s.Home.SaveGenesis(genesis)
+	}
+	return nil
+}
