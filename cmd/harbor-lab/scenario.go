@@ -17,8 +17,8 @@ func (l lab) scenarioCommand() *cobra.Command {
 	long := "Each scenario starts a devnet of its own in a new folder under the home, and keeps its data there.\n"
 	for _, s := range scenario.All {
 		long += fmt.Sprintf("\n  %-16s%s", s.Name, s.Summary)
-		if steps := s.Steps(); len(steps) > 0 {
-			long += fmt.Sprintf("\n  %16ssteps: %s", "", strings.Join(steps, ", "))
+		if len(s.Steps) > 0 {
+			long += fmt.Sprintf("\n  %16ssteps: %s", "", strings.Join(s.Steps, ", "))
 		}
 	}
 	command := &cobra.Command{

@@ -134,22 +134,6 @@ func playChaos(s *stage) error {
 	return err
 }
 
-// expectCalm checks that a mended network saves all that it is sent, and ends the load.
-func (s *stage) expectCalm() error {
-	from := time.Now().Add(time.Second)
-	if err := s.sleep(8 * time.Second); err != nil {
-		return err
-	}
-	to := time.Now()
-	s.stopLoad()
-	var sent, saved uint64
-	for _, ledger := range s.over(from, to).Ledgers {
-		sent, saved = sent+ledger.Sent, saved+ledger.Saved
-	}
-	s.expectPace(sent > 0 && saved == sent, "once mended, the network saved %d of %d transactions", saved, sent)
-	return nil
-}
-
 // runUntil applies the cures that fall due before a time, and waits for it.
 func (h *havoc) runUntil(start time.Time, at time.Duration) error {
 	slices.SortStableFunc(h.cures, func(a, b cure) int { return cmp.Compare(a.at, b.at) })

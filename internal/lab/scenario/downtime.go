@@ -11,9 +11,7 @@ import (
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
-	"harbor/internal/lab/burst"
 	"harbor/internal/lab/fault"
-	"harbor/internal/lab/netview"
 )
 
 var downtime = &Scenario{
@@ -35,26 +33,26 @@ func playDowntime(s *stage) error {
 	}
 	// The slow one drags for as long as the absent one takes to be punished, which is over a window.
 	dragging, stopDragging := context.WithCancel(s.ctx)
-	var drag errgroup.Group
+	var dragger errgroup.Group
 	s.result.Faults++
-	drag.Go(func() error { return s.drag(dragging, slow) })
-	err := s.expectPunished(banned, provider.StatusBanned)
+	dragger.Go(func() error { return drag(dragging, s, slow) })
+	err := expectPunished(s, banned, provider.StatusBanned)
 	stopDragging()
-	if err := cmp.Or(err, drag.Wait()); err != nil {
+	if err := cmp.Or(err, dragger.Wait()); err != nil {
 		return err
 	}
 
 	s.say("voting for jail, and restarting %s", restarted)
-	if err := s.voteForJail(); err != nil {
+	if err := s.pass(provider.Motion{Settings: []provider.SettingChange{{Name: "downtime_outcome", Value: chain.OutcomeJail}}}); err != nil {
 		return err
 	}
 	if err := s.inject((*fault.Devnet).Restart, of(restarted)); err != nil {
 		return err
 	}
-	if err := s.expectPunished(jailed, provider.StatusJailed); err != nil {
+	if err := expectPunished(s, jailed, provider.StatusJailed); err != nil {
 		return err
 	}
-	if err := s.expectReturn(jailed); err != nil {
+	if err := expectReturn(s, jailed); err != nil {
 		return err
 	}
 	// A report that was late, or whose window began before the unjailing, would show within one more.
@@ -67,7 +65,7 @@ func playDowntime(s *stage) error {
 }
 
 // drag freezes a validator's nodes for most of the time, out of step with the blocks.
-func (s *stage) drag(ctx context.Context, name string) error {
+func drag(ctx context.Context, s *stage, name string) error {
 	for ctx.Err() == nil {
 		err := s.mend((*fault.Devnet).Pause, of(name))
 		time.Sleep(470 * time.Millisecond)
@@ -79,11 +77,8 @@ func (s *stage) drag(ctx context.Context, name string) error {
 	return nil
 }
 
-// scenesOfAbsence are the consumers on which an absent validator's nodes are killed.
-func (s *stage) scenesOfAbsence() []netview.Ledger { return s.consumers[:min(len(s.consumers), 4)] }
-
-func (s *stage) expectPunished(name, status string) error {
-	scenes := s.scenesOfAbsence()
+func expectPunished(s *stage, name, status string) error {
+	scenes := s.consumers[:min(len(s.consumers), 4)]
 	s.say("killing the nodes of %s on %d consumers", name, len(scenes))
 	if err := s.inject((*fault.Devnet).Kill, of(name, scenes...)); err != nil {
 		return err
@@ -98,21 +93,7 @@ func (s *stage) expectPunished(name, status string) error {
 	return s.mend((*fault.Devnet).Revive, of(name))
 }
 
-func (s *stage) voteForJail() error {
-	return s.pass(provider.Motion{Settings: []provider.SettingChange{{Name: "downtime_outcome", Value: chain.OutcomeJail}}})
-}
-
-// pass has all validators but the last vote for a motion.
-func (s *stage) pass(motion provider.Motion) error {
-	ballots := make([]burst.Order, s.Validators-1)
-	for i := range ballots {
-		ballots[i] = order(s.operators[i], provider.Vote.With(provider.Ballot{Validator: devnet.Name(i), Motion: motion}))
-	}
-	_, err := s.do(ballots...)
-	return err
-}
-
-func (s *stage) expectReturn(name string) error {
+func expectReturn(s *stage, name string) error {
 	if _, err := s.awaitWork(of(name)); err != nil {
 		return err
 	}

@@ -42,16 +42,16 @@ func rollBackBriefly(d *fault.Devnet, ctx context.Context, s fault.Selection) ([
 func validatorOf(host string) string { return strings.TrimSuffix(host, devnet.StandbyHost("")) }
 
 func signalSigner(signal syscall.Signal) hostFault {
-	return func(s *stage, host string, begins bool, _ ...netview.Ledger) error {
+	return func(d *drill, host string, begins bool, _ ...netview.Ledger) error {
 		if begins {
-			return s.faults.SignalSigner(validatorOf(host), signal)
+			return d.faults.SignalSigner(validatorOf(host), signal)
 		}
-		return s.faults.SignalSigner(validatorOf(host), syscall.SIGCONT)
+		return d.faults.SignalSigner(validatorOf(host), syscall.SIGCONT)
 	}
 }
 
-func cutSigner(s *stage, host string, begins bool, _ ...netview.Ledger) error {
-	return cmp.Or(cutFromSigner(s, validatorOf(host), begins), cutFromSigner(s, devnet.StandbyHost(validatorOf(host)), begins))
+func cutSigner(d *drill, host string, begins bool, _ ...netview.Ledger) error {
+	return cmp.Or(cutFromSigner(d, validatorOf(host), begins), cutFromSigner(d, devnet.StandbyHost(validatorOf(host)), begins))
 }
 
 // A wound is a blow that has yet to be mended.
@@ -62,22 +62,22 @@ type wound struct {
 	until   time.Time
 }
 
-func (w wound) toggle(s *stage, begins bool) (err error) {
+func (w wound) toggle(d *drill, begins bool) (err error) {
 	for _, apply := range w.faults {
-		err = cmp.Or(err, apply(s, w.host, begins, w.ledgers...))
+		err = cmp.Or(err, apply(d, w.host, begins, w.ledgers...))
 	}
 	return err
 }
 
 // strikeHostsAtRandom deals Size overlapping blows over about Duration, from a shuffled deck.
-func strikeHostsAtRandom(s *stage) error {
+func strikeHostsAtRandom(d *drill) error {
 	const longest = 7 * time.Second
-	hosts := s.plan.HostNames()
+	hosts := d.plan.HostNames()
 	var open []wound
 	mendUntil := func(end time.Time) error {
 		slices.SortFunc(open, func(a, b wound) int { return a.until.Compare(b.until) })
 		for ; len(open) > 0 && open[0].until.Before(end); open = open[1:] {
-			if err := cmp.Or(s.sleep(time.Until(open[0].until)), open[0].toggle(s, false)); err != nil {
+			if err := cmp.Or(d.sleep(time.Until(open[0].until)), open[0].toggle(d, false)); err != nil {
 				return err
 			}
 		}
@@ -85,40 +85,40 @@ func strikeHostsAtRandom(s *stage) error {
 	}
 	amnesiac, lostAt := fault.Selection{Validators: hosts}, time.Now()
 	var deck []int
-	for range s.Size {
+	for range d.Size {
 		if len(deck) == 0 {
-			deck = s.rng.Perm(len(hostBlows))
+			deck = d.rng.Perm(len(hostBlows))
 		}
-		w := wound{hostBlow: hostBlows[deck[0]], host: hosts[s.rng.IntN(len(hosts))]}
-		if deck = deck[1:]; s.rng.IntN(3) == 0 {
-			w.ledgers = []netview.Ledger{s.ledgers[s.rng.IntN(len(s.ledgers))]}
+		w := wound{hostBlow: hostBlows[deck[0]], host: hosts[d.rng.IntN(len(hosts))]}
+		if deck = deck[1:]; d.rng.IntN(3) == 0 {
+			w.ledgers = []netview.Ledger{d.ledgers[d.rng.IntN(len(d.ledgers))]}
 		}
-		lasts, due := time.Duration(s.rng.Int64N(int64(longest))), time.Now().Add(time.Duration(s.rng.Int64N(2*int64(s.Duration)/int64(s.Size)+1)))
-		err := cmp.Or(mendUntil(due), s.sleep(time.Until(due)))
+		lasts, due := time.Duration(d.rng.Int64N(int64(longest))), time.Now().Add(time.Duration(d.rng.Int64N(2*int64(d.Duration)/int64(d.Size)+1)))
+		err := cmp.Or(mendUntil(due), d.sleep(time.Until(due)))
 		if err == nil && w.losesData {
-			err = s.await("the last host that lost data is back at work", recoverWithin, func() (bool, error) {
+			err = d.await("the last host that lost data is back at work", recoverWithin, func() (bool, error) {
 				if err := mendUntil(time.Now()); err != nil {
 					return false, err
 				}
-				return s.atWork(amnesiac, lostAt)
+				return d.atWork(amnesiac, lostAt)
 			})
 		}
-		s.say("%s %s, ledgers %v, for %v", w.name, w.host, namesOf(w.ledgers...), lasts.Round(100*time.Millisecond))
-		if err = cmp.Or(err, w.toggle(s, true)); err != nil {
+		d.say("%s %s, ledgers %v, for %v", w.name, w.host, namesOf(w.ledgers...), lasts.Round(100*time.Millisecond))
+		if err = cmp.Or(err, w.toggle(d, true)); err != nil {
 			return err
 		}
 		if w.until = time.Now().Add(lasts); w.losesData {
 			amnesiac, lostAt = of(w.host, w.ledgers...), time.Now()
 		}
 		open = append(open, w)
-		s.result.Faults++
+		d.result.Faults++
 	}
 	if err := mendUntil(time.Now().Add(longest)); err != nil {
 		return err
 	}
-	took, err := s.awaitWork(fault.Selection{Validators: hosts})
+	took, err := d.awaitWork(fault.Selection{Validators: hosts})
 	if err == nil {
-		s.expectPace(took <= rejoinWithin, "every host was back at work %v after the last of %d faults was mended (bound: %v)", took, s.Size, rejoinWithin)
+		d.expectPace(took <= rejoinWithin, "every host was back at work %v after the last of %d faults was mended (bound: %v)", took, d.Size, rejoinWithin)
 	}
 	return err
 }

@@ -12,18 +12,18 @@ import (
 )
 
 // wealth returns all that each holder and the newcomer own, and under the zero address the supply.
-func (s *stage) wealth(c *crime) (map[chain.Address]uint64, error) {
-	supply, err := ask(s, app.Supply, struct{}{})
+func (c *crime) wealth() (map[chain.Address]uint64, error) {
+	supply, err := ask(c.stage, app.Supply, struct{}{})
 	if err != nil {
 		return nil, err
 	}
 	all := map[chain.Address]uint64{{}: supply}
 	for _, holder := range append(slices.Collect(maps.Keys(c.peaks)), c.newcomer.Address()) {
-		total, err := ask(s, app.Balance, app.BalanceRequest{Account: holder})
+		total, err := ask(c.stage, app.Balance, app.BalanceRequest{Account: holder})
 		if err != nil {
 			return nil, err
 		}
-		stake, err := ask(s, provider.StakeQuery, provider.StakeRequest{Account: holder})
+		stake, err := ask(c.stage, provider.StakeQuery, provider.StakeRequest{Account: holder})
 		if err != nil {
 			return nil, err
 		}
@@ -40,12 +40,12 @@ func (s *stage) wealth(c *crime) (map[chain.Address]uint64, error) {
 
 // expectExactLosses works out each loss from who backed what, so it is the same whatever
 // order the seed gave the copies.
-func (s *stage) expectExactLosses(c *crime, before map[chain.Address]uint64) error {
-	v, err := s.awaitPenalty(c.offender, true, recoverWithin)
+func (c *crime) expectExactLosses(before map[chain.Address]uint64) error {
+	v, err := c.awaitPenalty(c.offender, true, recoverWithin)
 	if err != nil {
 		return err
 	}
-	after, err := s.wealth(c)
+	after, err := c.wealth()
 	if err != nil {
 		return err
 	}
@@ -55,9 +55,9 @@ func (s *stage) expectExactLosses(c *crime, before map[chain.Address]uint64) err
 		liable += peak
 	}
 	penalty, slash := v.Penalties[0], liable*percent/100
-	s.expect(len(v.Penalties) == 1 && v.Status == provider.StatusBanned && penalty.Amount == slash && penalty.Stake == liable && len(penalty.RaisedFrom) == 0,
+	c.expect(len(v.Penalties) == 1 && v.Status == provider.StatusBanned && penalty.Amount == slash && penalty.Stake == liable && len(penalty.RaisedFrom) == 0,
 		"%s is %s with %d penalty: %d on a stake of %d (due: %d on %d)", c.offender, v.Status, len(v.Penalties), penalty.Amount, penalty.Stake, slash, liable)
-	slashed, err := s.firstBlock("the slash is in a block", s.provider, client.BlockRange{From: penalty.BanHeight, Results: true}, recoverWithin,
+	slashed, err := c.firstBlock("the slash is in a block", c.provider, client.BlockRange{From: penalty.BanHeight, Results: true}, recoverWithin,
 		func(b *client.Block) (bool, error) {
 			events, err := ownEvents(b)
 			return slices.ContainsFunc(events, func(e chain.Event) bool { return e.Kind == provider.EventSlash }), err
@@ -65,7 +65,7 @@ func (s *stage) expectExactLosses(c *crime, before map[chain.Address]uint64) err
 	if err != nil {
 		return err
 	}
-	s.expect(slashed.Header.Height == penalty.BanHeight+5, "the slash came %d blocks after the ban (due: 5)", slashed.Header.Height-penalty.BanHeight)
+	c.expect(slashed.Header.Height == penalty.BanHeight+5, "the slash came %d blocks after the ban (due: 5)", slashed.Header.Height-penalty.BanHeight)
 
 	var running uint64
 	exact := 0
@@ -76,8 +76,8 @@ func (s *stage) expectExactLosses(c *crime, before map[chain.Address]uint64) err
 		}
 	}
 	newcomer, supply := c.newcomer.Address(), chain.Address{}
-	s.expect(exact == len(c.peaks) && before[newcomer] == after[newcomer],
+	c.expect(exact == len(c.peaks) && before[newcomer] == after[newcomer],
 		"%d of %d holders lost exactly their share, and one who came later lost %d", exact, len(c.peaks), before[newcomer]-after[newcomer])
-	s.expect(before[supply]-after[supply] == slash, "the supply fell by %d", before[supply]-after[supply])
+	c.expect(before[supply]-after[supply] == slash, "the supply fell by %d", before[supply]-after[supply])
 	return nil
 }

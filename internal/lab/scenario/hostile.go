@@ -3,8 +3,6 @@ package scenario
 import (
 	"cmp"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"harbor/apps/payments"
@@ -27,68 +25,49 @@ var hostile = &Scenario{
 		// A validator that is kept from its work for one step must show as punished, and an outage of 12 s must not.
 		o.Settings.DowntimeWindow = max(uint64(sizes.Duration.Seconds()), 20)
 	},
-	steps: []step{
-		{"api-floods", floodAPI},
-		{"idle-connections", holdIdleConnections},
-		{"link-pings", floodLinks(abuse.Pings)},
-		{"link-pieces", floodLinks(abuse.Pieces)},
-		{"link-records", floodLinks(abuse.Records)},
-		{"link-handshakes", floodLinks(abuse.Handshakes)},
-		{"follower-forwards", repeatAsFollower},
-		{"validator-forwards", repeatAsValidator},
-		{"state-growth", growState},
-		{"unapproved-launches", launchUnapproved},
-		{"parked-after", parkBehindAfter},
-		{"broke-senders", brokeSenders.play},
-		{"drained-senders", drainedSenders.play},
-		{"short-expiries", shortExpiries.play},
-		{"chain-outage", chainAcrossOutage},
-		{"no-peers", cutOffNode},
-	},
-	play: playHostile,
+	Steps: stepNames(hostileSteps),
+	play:  playHostile,
 }
 
-// A step is a part of a scenario that can be played alone.
-type step struct {
-	name string
-	play func(*stage) error
+var hostileSteps = []step[*siege]{
+	{"api-floods", floodAPI},
+	{"idle-connections", holdIdleConnections},
+	{"link-pings", floodLinks(abuse.Pings)},
+	{"link-pieces", floodLinks(abuse.Pieces)},
+	{"link-records", floodLinks(abuse.Records)},
+	{"link-handshakes", floodLinks(abuse.Handshakes)},
+	{"follower-forwards", repeatAsFollower},
+	{"validator-forwards", repeatAsValidator},
+	{"state-growth", growState},
+	{"unapproved-launches", launchUnapproved},
+	{"parked-after", parkBehindAfter},
+	{"broke-senders", brokeSenders.play},
+	{"drained-senders", drainedSenders.play},
+	{"short-expiries", shortExpiries.play},
+	{"chain-outage", chainAcrossOutage},
+	{"no-peers", cutOffNode},
 }
 
-// Steps names the parts that Options.Only can choose from.
-func (s *Scenario) Steps() (names []string) {
-	for _, step := range s.steps {
-		names = append(names, step.name)
-	}
-	return names
-}
-
-func (s *Scenario) checkSteps(only []string) error {
-	for _, name := range only {
-		switch known := s.Steps(); {
-		case len(known) == 0:
-			return fmt.Errorf("%s has no steps to choose from; leave out --only", s.Name)
-		case !slices.Contains(known, name):
-			return fmt.Errorf("%s has no step %.40q; choose from %s", s.Name, name, strings.Join(known, ", "))
-		}
-	}
-	return nil
+// A siege is the attacks on one ledger.
+type siege struct {
+	*stage
+	victim netview.Ledger
 }
 
 // playHostile goes on after a step that fails, so that one run shows them all.
-func playHostile(s *stage) error {
+func playHostile(stage *stage) error {
+	s := &siege{stage, stage.consumers[0]}
 	s.traffic.Targets = nil
-	if err := s.traffic.Aim(s.ctx, s.net, namesOf(s.victim()), s.Rate); err != nil {
+	if err := s.traffic.Aim(s.ctx, s.net, namesOf(s.victim), s.Rate); err != nil {
 		return err
 	}
 	// Some steps raise the fee to that.
 	s.traffic.Targets[0].Terms.Fee = 1
 	defer func() { s.step = "" }()
-	for _, step := range s.steps {
-		if len(s.Only) > 0 && !slices.Contains(s.Only, step.name) {
+	for _, step := range hostileSteps {
+		if !s.enters(step.name) {
 			continue
 		}
-		s.step = step.name
-		s.say("step %s", step.name)
 		if _, err := s.awaitWork(fault.Selection{}); err != nil {
 			return err
 		}
@@ -97,12 +76,10 @@ func playHostile(s *stage) error {
 		}
 	}
 	s.step = ""
-	penalties, err := s.net.Penalties(s.ctx)
-	s.expect(len(penalties) == 0, "%d validators were punished (due: none)", len(penalties))
-	return err
+	return s.expectNoPenalty()
 }
 
-func (s *stage) playUnderLoad(step step) error {
+func (s *siege) playUnderLoad(step step[*siege]) error {
 	if err := s.startLoad(); err != nil {
 		return err
 	}
@@ -110,17 +87,14 @@ func (s *stage) playUnderLoad(step step) error {
 	if s.run != nil {
 		s.stopLoad()
 	}
-	whole := s.result.Load.Ledger(s.victim().Name())
+	whole := s.result.Load.Ledger(s.victim.Name())
 	s.expect(whole.Saved == whole.Sent, "%d of %d honest transactions were saved, with a p99 of %d ms", whole.Saved, whole.Sent, whole.P99Ms)
 	return err
 }
 
-// victim is the ledger that is attacked.
-func (s *stage) victim() netview.Ledger { return s.consumers[0] }
-
 // victimNode returns a validator's node of that ledger.
-func (s *stage) victimNode(validator string) (supervisor.Node, error) {
-	nodes, err := s.faults.Nodes(s.ctx, of(validator, s.victim()))
+func (s *siege) victimNode(validator string) (supervisor.Node, error) {
+	nodes, err := s.faults.Nodes(s.ctx, of(validator, s.victim))
 	if err != nil {
 		return supervisor.Node{}, err
 	}
@@ -128,7 +102,7 @@ func (s *stage) victimNode(validator string) (supervisor.Node, error) {
 }
 
 // expectUnharmed compares the honest load under some trouble with the calm before. It ends the load.
-func (s *stage) expectUnharmed(trouble func() error) error {
+func (s *siege) expectUnharmed(trouble func() error) error {
 	calm := time.Now()
 	if err := s.sleep(s.Duration); err != nil {
 		return err
@@ -139,19 +113,19 @@ func (s *stage) expectUnharmed(trouble func() error) error {
 	to := time.Now()
 	s.stopLoad()
 	// The load's first seconds pay for its connections.
-	s.expectLittleRise("attacked ledger", []netview.Ledger{s.victim()}, s.over(calm.Add(2*time.Second), from), from, to)
+	s.expectLittleRise("attacked ledger", []netview.Ledger{s.victim}, s.over(calm.Add(2*time.Second), from), from, to)
 	return err
 }
 
 // payments signs payments of 1 by one of the devnet's users. after gives what each must follow, from those so far.
-func (s *stage) payments(user string, count int, lifetime time.Duration, after func(earlier []*chain.Tx) *chain.TxID) ([]*chain.Tx, error) {
+func (s *siege) payments(user string, count int, lifetime time.Duration, after func(earlier []*chain.Tx) *chain.TxID) ([]*chain.Tx, error) {
 	key, err := s.home.Key(user)
 	txs := make([]*chain.Tx, 0, count)
 	pay := []chain.Operation{payments.Pay.With(payments.Payment{To: s.operators[0].Address(), Amount: 1})}
 	for err == nil && len(txs) < count {
 		var tx *chain.Tx
-		draft := client.Draft{Operations: pay, After: after(txs), MaxFee: s.victim().Record.Terms.Fee, Lifetime: min(lifetime, longestLifetime)}
-		tx, err = client.Sign(s.victim().Domain(), key, draft)
+		draft := client.Draft{Operations: pay, After: after(txs), MaxFee: s.victim.Record.Terms.Fee, Lifetime: min(lifetime, longestLifetime)}
+		tx, err = client.Sign(s.victim.Domain(), key, draft)
 		txs = append(txs, tx)
 	}
 	return txs, err
@@ -193,7 +167,7 @@ func (s sending) note(receipt *client.Receipt, err error) {
 }
 
 // awaitSuccess returns how many succeeded within a time, and what became of the first other one.
-func (s *stage) awaitSuccess(out sending, within time.Duration) (saved int, first error) {
+func (s *siege) awaitSuccess(out sending, within time.Duration) (saved int, first error) {
 	defer out.Close()
 	deadline := time.After(within)
 	for range cap(out.outcomes) {

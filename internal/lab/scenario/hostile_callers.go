@@ -23,7 +23,7 @@ const (
 	abandonMemory = 10 * maxNodeMemory
 )
 
-func floodAPI(s *stage) error {
+func floodAPI(s *siege) error {
 	// The blocks must hold enough to fill a page.
 	if err := s.sleep(s.Duration / 2); err != nil {
 		return err
@@ -41,13 +41,13 @@ func floodAPI(s *stage) error {
 	}
 	s.stopLoad()
 	for i, flood := range abuse.Floods {
-		s.say("under %s the honest load's p99 was %d ms", flood.Name, s.over(turns[i], turns[i+1]).Ledger(s.victim().Name()).P99Ms)
+		s.say("under %s the honest load's p99 was %d ms", flood.Name, s.over(turns[i], turns[i+1]).Ledger(s.victim.Name()).P99Ms)
 	}
 	return nil
 }
 
-func holdIdleConnections(s *stage) error {
-	target := of(devnet.Name(1), s.victim())
+func holdIdleConnections(s *siege) error {
+	target := of(devnet.Name(1), s.victim)
 	if err := s.inject((*fault.Devnet).LimitFiles, target); err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func apiAddress(node supervisor.Node) string { return strings.TrimPrefix(node.AP
 
 // underAbuse floods some ports of a node, and meanwhile watches its memory and uses it as an honest
 // caller on the flood's own host.
-func (s *stage) underAbuse(flood abuse.Flood, node supervisor.Node, span time.Duration, addresses ...string) error {
+func (s *siege) underAbuse(flood abuse.Flood, node supervisor.Node, span time.Duration, addresses ...string) error {
 	ctx, cancel := context.WithTimeout(s.ctx, span)
 	var running sync.WaitGroup
 	s.result.Faults++
@@ -115,7 +115,7 @@ func because(err error) string {
 }
 
 // useHonestly connects afresh, has a payment saved and reads the state, through one node and with no second try.
-func (s *stage) useHonestly(node supervisor.Node) error {
+func (s *siege) useHonestly(node supervisor.Node) error {
 	ctx, cancel := context.WithTimeout(s.ctx, api.MaxWait)
 	defer cancel()
 	txs, err := s.payments(devnet.Users[1], 1, time.Minute, afterNothing)

@@ -36,7 +36,7 @@ const (
 	launchAccounts = 500_000
 )
 
-func growState(s *stage) error {
+func growState(s *siege) error {
 	if len(s.consumers) < 2 {
 		return errors.New("this step needs a ledger of items; pass --consumers 2 or more")
 	}
@@ -74,7 +74,7 @@ func growState(s *stage) error {
 }
 
 // narrowState has the validators vote a ledger's limit down to a little over its size, and returns that limit.
-func (s *stage) narrowState(ledger netview.Ledger) (limit uint64, _ error) {
+func (s *siege) narrowState(ledger netview.Ledger) (limit uint64, _ error) {
 	status, err := ledger.Status(s.ctx)
 	if err != nil {
 		return 0, err
@@ -92,7 +92,7 @@ func (s *stage) narrowState(ledger netview.Ledger) (limit uint64, _ error) {
 	})
 }
 
-func launchUnapproved(s *stage) error {
+func launchUnapproved(s *siege) error {
 	var offered, largest int64
 	s.result.Faults++
 	for i := range unapprovedLaunches {
@@ -118,7 +118,7 @@ func launchUnapproved(s *stage) error {
 }
 
 // launchStranger proposes a ledger whose application no validator has, and offers them its first state.
-func (s *stage) launchStranger(number int) (size int64, _ error) {
+func (s *siege) launchStranger(number int) (size int64, _ error) {
 	grants := make([]firststate.Grant, launchAccounts)
 	for i := range grants {
 		binary.BigEndian.PutUint64(grants[i].Account[:], s.rng.Uint64())
@@ -146,7 +146,7 @@ func (s *stage) launchStranger(number int) (size int64, _ error) {
 	return size, nil
 }
 
-func (s *stage) upload(url string, root chain.Hash, file []byte) error {
+func (s *siege) upload(url string, root chain.Hash, file []byte) error {
 	connection := api.NewHTTPClient()
 	defer connection.CloseIdleConnections()
 	stream, err := api.Dial(connection, url).PutFirstState(s.ctx)

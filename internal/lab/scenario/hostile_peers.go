@@ -29,9 +29,9 @@ const (
 )
 
 // floodLinks aims at two validators, which a ledger of five cannot do without.
-func floodLinks(flood abuse.LinkFlood) func(*stage) error {
-	return func(s *stage) error {
-		nodes, err := s.faults.Nodes(s.ctx, on(s.victim()))
+func floodLinks(flood abuse.LinkFlood) func(*siege) error {
+	return func(s *siege) error {
+		nodes, err := s.faults.Nodes(s.ctx, on(s.victim))
 		if err != nil {
 			return err
 		}
@@ -41,7 +41,7 @@ func floodLinks(flood abuse.LinkFlood) func(*stage) error {
 			var made [2]int64
 			var running sync.WaitGroup
 			for i := range made {
-				running.Go(func() { made[i] = flood.Run(ctx, s.victim().Domain(), nodes[i].Peer) })
+				running.Go(func() { made[i] = flood.Run(ctx, s.victim.Domain(), nodes[i].Peer) })
 			}
 			running.Wait()
 			s.expect(min(made[0], made[1]) > 0, "two validators got %v keyless links with %s", made, flood.Name)
@@ -50,12 +50,12 @@ func floodLinks(flood abuse.LinkFlood) func(*stage) error {
 	}
 }
 
-func repeatAsFollower(s *stage) error { return s.repeatForward("") }
+func repeatAsFollower(s *siege) error { return s.repeatForward("") }
 
-func repeatAsValidator(s *stage) error {
+func repeatAsValidator(s *siege) error {
 	last := s.Validators - 1
 	name := devnet.Name(last)
-	from, err := s.height(s.victim())
+	from, err := s.height(s.victim)
 	if err != nil {
 		return err
 	}
@@ -63,44 +63,44 @@ func repeatAsValidator(s *stage) error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.awaitFollowing(s.victim(), from, left); err != nil {
+	if _, err := s.awaitFollowing(s.victim, from, left); err != nil {
 		return err
 	}
 	return s.repeatForward(name)
 }
 
 // repeatForward has payments saved, and then forwards them for ever. They outlive the step, so they never count as expired.
-func (s *stage) repeatForward(validator string) error {
+func (s *siege) repeatForward(validator string) error {
 	txs, err := s.payments(devnet.Users[0], repeatedTxs, longestLifetime, afterNothing)
 	if err != nil {
 		return err
 	}
-	if _, err := s.awaitSuccess(send(s.victim(), txs, client.SenderOptions{}), recoverWithin); err != nil {
+	if _, err := s.awaitSuccess(send(s.victim, txs, client.SenderOptions{}), recoverWithin); err != nil {
 		return err
 	}
 	return s.expectUnharmed(func() error {
 		ctx, cancel := context.WithTimeout(s.ctx, s.Duration)
 		defer cancel()
-		sent, err := s.faults.RepeatForward(ctx, validator, s.victim(), rawOf(txs))
+		sent, err := s.faults.RepeatForward(ctx, validator, s.victim, rawOf(txs))
 		s.expect(sent > 0, "%s sent %d copies of a forward of %d saved payments", cmp.Or(validator, "a follower"), sent, len(txs))
 		return err
 	})
 }
 
-func cutOffNode(s *stage) error {
+func cutOffNode(s *siege) error {
 	alone, others := s.plan.Names()[:1], s.plan.Names()[1:]
 	node, err := s.victimNode(alone[0])
 	if err != nil {
 		return err
 	}
 	s.result.Faults++
-	if _, err := s.faults.Partition(s.ctx, [][]string{alone, others}, namesOf(s.victim())); err != nil {
+	if _, err := s.faults.Partition(s.ctx, [][]string{alone, others}, namesOf(s.victim)); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.expectCatchingUp(node), s.mend((*fault.Devnet).Heal, on(s.victim()))); err != nil {
+	if err := cmp.Or(s.expectCatchingUp(node), s.mend((*fault.Devnet).Heal, on(s.victim))); err != nil {
 		return err
 	}
-	if _, err := s.awaitWork(on(s.victim())); err != nil {
+	if _, err := s.awaitWork(on(s.victim)); err != nil {
 		return err
 	}
 	code, err := s.readiness(node)
@@ -110,7 +110,7 @@ func cutOffNode(s *stage) error {
 }
 
 // expectCatchingUp asks a node that is cut off about a payment that the others have saved since.
-func (s *stage) expectCatchingUp(node supervisor.Node) error {
+func (s *siege) expectCatchingUp(node supervisor.Node) error {
 	began := time.Now()
 	txs, err := s.payments(devnet.Users[0], 2, time.Minute, afterNothing)
 	if err != nil {
@@ -121,7 +121,7 @@ func (s *stage) expectCatchingUp(node supervisor.Node) error {
 		return code == http.StatusServiceUnavailable, err
 	})
 	s.expect(admitted == nil, "/readyz of a node without peers was asked for %d ms until it failed (bound: %v)%s", time.Since(began).Milliseconds(), admitWithin, because(admitted))
-	receipt, err := s.victim().Send(s.ctx, txs[0])
+	receipt, err := s.victim.Send(s.ctx, txs[0])
 	if err != nil {
 		return err
 	}
@@ -131,7 +131,7 @@ func (s *stage) expectCatchingUp(node supervisor.Node) error {
 }
 
 // staleAnswers names the calls in which a node does not say that it is catching up.
-func (s *stage) staleAnswers(node supervisor.Node, missed *client.Receipt, fresh *chain.Tx) (stale []string) {
+func (s *siege) staleAnswers(node supervisor.Node, missed *client.Receipt, fresh *chain.Tx) (stale []string) {
 	connection := api.NewHTTPClient()
 	defer connection.CloseIdleConnections()
 	service := api.Dial(connection, node.API)
@@ -153,7 +153,7 @@ func (s *stage) staleAnswers(node supervisor.Node, missed *client.Receipt, fresh
 	return stale
 }
 
-func (s *stage) readiness(node supervisor.Node) (code int, _ error) {
+func (s *siege) readiness(node supervisor.Node) (code int, _ error) {
 	request, err := http.NewRequestWithContext(s.ctx, http.MethodGet, node.API+"/readyz", nil)
 	if err != nil {
 		return 0, err

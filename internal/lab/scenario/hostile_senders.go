@@ -21,7 +21,7 @@ const (
 	chainWithin = 15 * time.Second
 )
 
-func parkBehindAfter(s *stage) error {
+func parkBehindAfter(s *siege) error {
 	// They are signed before the calm, so that signing slows neither half of the comparison.
 	lifetime := min(2*s.Duration+10*time.Second, longestLifetime)
 	unsent, err := s.payments(devnet.Users[0], 1, lifetime, afterNothing)
@@ -41,10 +41,10 @@ func parkBehindAfter(s *stage) error {
 }
 
 // park hands transactions to every node, and awaits none.
-func (s *stage) park(txs []*chain.Tx) error {
+func (s *siege) park(txs []*chain.Tx) error {
 	connection := api.NewHTTPClient()
 	defer connection.CloseIdleConnections()
-	nodes, accepted := s.victim().Nodes(), 0
+	nodes, accepted := s.victim.Nodes(), 0
 	for batch := range slices.Chunk(txs, api.MaxBatch) {
 		for _, url := range nodes {
 			progress, err := api.Dial(connection, url).Submit(s.ctx, &harborv1.SubmitRequest{Transactions: rawOf(batch)})
@@ -59,7 +59,7 @@ func (s *stage) park(txs []*chain.Tx) error {
 }
 
 // expectHonestAfter has another user send pairs of payments, of which the second follows the first.
-func (s *stage) expectHonestAfter(until time.Time) error {
+func (s *siege) expectHonestAfter(until time.Time) error {
 	var sent, saved int
 	var first error
 	for more := true; more; more = first == nil && time.Now().Before(until) {
@@ -68,24 +68,24 @@ func (s *stage) expectHonestAfter(until time.Time) error {
 			return err
 		}
 		var count int
-		count, first = s.awaitSuccess(send(s.victim(), pair, client.SenderOptions{}), s.Duration)
+		count, first = s.awaitSuccess(send(s.victim, pair, client.SenderOptions{}), s.Duration)
 		sent, saved = sent+len(pair), saved+count
 	}
 	s.expect(saved == sent, "%d of another user's %d payments with `after` were saved%s", saved, sent, because(first))
 	return nil
 }
 
-func chainAcrossOutage(s *stage) error {
+func chainAcrossOutage(s *siege) error {
 	txs, err := s.payments(devnet.Users[2], chainedTxs, client.DefaultLifetime, afterTheLast)
 	if err != nil {
 		return err
 	}
-	if err := s.inject((*fault.Devnet).Kill, on(s.victim())); err != nil {
+	if err := s.inject((*fault.Devnet).Kill, on(s.victim)); err != nil {
 		return err
 	}
 	down := time.Now()
-	out := send(s.victim(), txs, client.SenderOptions{Persist: true})
-	if err := cmp.Or(s.sleep(outage-time.Since(down)), s.mend((*fault.Devnet).Revive, on(s.victim()))); err != nil {
+	out := send(s.victim, txs, client.SenderOptions{Persist: true})
+	if err := cmp.Or(s.sleep(outage-time.Since(down)), s.mend((*fault.Devnet).Revive, on(s.victim))); err != nil {
 		out.Close()
 		return err
 	}

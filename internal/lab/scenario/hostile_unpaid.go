@@ -52,7 +52,7 @@ func manyOf(pay func(uint64, chain.Time) *chain.Tx, expiry chain.Time) []*chain.
 	return txs
 }
 
-func (flood unpaidFlood) play(s *stage) error {
+func (flood unpaidFlood) play(s *siege) error {
 	if err := s.setFee(1); err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (flood unpaidFlood) play(s *stage) error {
 	if err != nil {
 		return err
 	}
-	newest, err := s.victim().Header(s.ctx, 0)
+	newest, err := s.victim.Header(s.ctx, 0)
 	if err != nil {
 		return err
 	}
@@ -70,8 +70,8 @@ func (flood unpaidFlood) play(s *stage) error {
 	volleys := make([]volley, len(keys))
 	for i, key := range keys {
 		volleys[i] = flood.sign(func(amount uint64, expiry chain.Time) *chain.Tx {
-			tx, failure := chain.SignTx(s.victim().Domain().Network, key, chain.TxBody{
-				Ledger: s.victim().Record.ID, MaxFee: 1, Guard: chain.Guard{Expiry: expiry, Salt: s.rng.Uint32()},
+			tx, failure := chain.SignTx(s.victim.Domain().Network, key, chain.TxBody{
+				Ledger: s.victim.Record.ID, MaxFee: 1, Guard: chain.Guard{Expiry: expiry, Salt: s.rng.Uint32()},
 				Operations: []chain.Operation{payments.Pay.With(payments.Payment{To: s.operators[0].Address(), Amount: amount})},
 			})
 			err = cmp.Or(err, failure)
@@ -91,7 +91,7 @@ func (flood unpaidFlood) play(s *stage) error {
 }
 
 // fire sends a volley soon after each second from start.
-func (s *stage) fire(volleys []volley, start time.Time) error {
+func (s *siege) fire(volleys []volley, start time.Time) error {
 	connection := api.NewHTTPClient()
 	defer connection.CloseIdleConnections()
 	var accepted, sent atomic.Int64
@@ -105,7 +105,7 @@ func (s *stage) fire(volleys []volley, start time.Time) error {
 		}
 	}
 	var running sync.WaitGroup
-	nodes := s.victim().Nodes()
+	nodes := s.victim.Nodes()
 	for i, v := range volleys {
 		if s.sleep(time.Until(start.Add(time.Duration(i)*time.Second+150*time.Millisecond))) != nil {
 			break
@@ -127,28 +127,28 @@ func (s *stage) fire(volleys []volley, start time.Time) error {
 }
 
 // setFee has the validators vote for a fee on the attacked ledger. It is in force within a few blocks.
-func (s *stage) setFee(fee uint64) error {
-	return s.pass(provider.Motion{Terms: &provider.TermsChange{Ledger: s.victim().Record.ID, Fee: &fee}})
+func (s *siege) setFee(fee uint64) error {
+	return s.pass(provider.Motion{Terms: &provider.TermsChange{Ledger: s.victim.Record.ID, Fee: &fee}})
 }
 
 // fundAccounts opens new accounts on the attacked ledger.
-func (s *stage) fundAccounts(count int, funds uint64) (keys []chain.PrivateKey, _ error) {
+func (s *siege) fundAccounts(count int, funds uint64) (keys []chain.PrivateKey, _ error) {
 	payer, err := s.home.Key(devnet.Users[0])
 	txs := make([]*chain.Tx, count)
 	for i := 0; i < count && err == nil; i++ {
 		keys = append(keys, chain.NewPrivateKey())
 		pay := payments.Pay.With(payments.Payment{To: keys[i].Address(), Amount: funds})
-		txs[i], err = client.Sign(s.victim().Domain(), payer, client.Draft{Operations: []chain.Operation{pay}, MaxFee: 1})
+		txs[i], err = client.Sign(s.victim.Domain(), payer, client.Draft{Operations: []chain.Operation{pay}, MaxFee: 1})
 	}
 	if err == nil {
-		_, err = s.awaitSuccess(send(s.victim(), txs, client.SenderOptions{Persist: true}), recoverWithin)
+		_, err = s.awaitSuccess(send(s.victim, txs, client.SenderOptions{Persist: true}), recoverWithin)
 	}
 	return keys, err
 }
 
 // ignoredMessages is how many messages the attacked ledger's nodes have passed over, since their senders were in debt.
-func (s *stage) ignoredMessages() (sum float64, _ error) {
-	for _, url := range s.victim().Nodes() {
+func (s *siege) ignoredMessages() (sum float64, _ error) {
+	for _, url := range s.victim.Nodes() {
 		count, err := usage.Metric(s.ctx, url, "harbor_peer_messages_ignored_total")
 		if err != nil {
 			return 0, err

@@ -8,6 +8,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/devnet"
 	"harbor/internal/lab/burst"
 	"harbor/internal/lab/netview"
 )
@@ -79,4 +80,14 @@ func (s *stage) awaitFollowing(consumer netview.Ledger, from, providerHeight uin
 func ownEvents(block *client.Block) ([]chain.Event, error) {
 	result, err := block.Result(int(block.Header.TxCount))
 	return result.Events, err
+}
+
+// pass has all validators but the last vote for a motion.
+func (s *stage) pass(motion provider.Motion) error {
+	ballots := make([]burst.Order, s.Validators-1)
+	for i := range ballots {
+		ballots[i] = order(s.operators[i], provider.Vote.With(provider.Ballot{Validator: devnet.Name(i), Motion: motion}))
+	}
+	_, err := s.do(ballots...)
+	return err
 }

@@ -66,19 +66,19 @@ func playOverload(s *stage) error {
 	}
 	s.result.Faults++
 	from := time.Now()
-	err = s.underFlood(victim, offender, from)
+	err = underFlood(s, victim, offender, from)
 	flood.Stop()
 	to, summary := time.Now(), flood.Wait()
 	if err != nil {
 		return err
 	}
 	s.stopLoad()
-	s.judgeFlood(summary.Report(summary.Whole(), false).Ledgers[0], s.over(from, to).Ledger(victim.Name()))
+	judgeFlood(s, summary.Report(summary.Whole(), false).Ledgers[0], s.over(from, to).Ledger(victim.Name()))
 	return nil
 }
 
 // underFlood watches memory, while a stake change and evidence try to get through.
-func (s *stage) underFlood(victim netview.Ledger, offender string, from time.Time) error {
+func underFlood(s *stage, victim netview.Ledger, offender string, from time.Time) error {
 	third := s.Duration / 3
 	if err := s.sleep(third); err != nil {
 		return err
@@ -102,7 +102,7 @@ func (s *stage) underFlood(victim netview.Ledger, offender string, from time.Tim
 		}
 		return nil
 	})
-	if err := cmp.Or(s.expectDeliveries(victim, offender), watch.Wait()); err != nil {
+	if err := cmp.Or(expectDeliveries(s, victim, offender), watch.Wait()); err != nil {
 		return err
 	}
 	expectFlat := func(what string, before, after, percent uint64) {
@@ -130,7 +130,7 @@ func (m *memory) sample(ctx context.Context, node supervisor.Node) error {
 
 func (m *memory) meanHeap() uint64 { return m.heaps / max(m.samples, 1) }
 
-func (s *stage) expectDeliveries(victim netview.Ledger, offender string) error {
+func expectDeliveries(s *stage, victim netview.Ledger, offender string) error {
 	staked, err := s.do(order(s.operators[0], provider.Delegate.With(provider.StakeChange{Validator: devnet.Name(0), Amount: 12_345})))
 	if err != nil {
 		return err
@@ -155,7 +155,7 @@ func (s *stage) expectDeliveries(victim netview.Ledger, offender string) error {
 	return nil
 }
 
-func (s *stage) judgeFlood(heavy, honest figures.LedgerReport) {
+func judgeFlood(s *stage, heavy, honest figures.LedgerReport) {
 	interval := uint64(overloadInterval)
 	s.expect(heavy.Refusals[api.RefusedPoolFull] > 0,
 		"to the flood's %d transactions, nodes said %d times that their pool was full", heavy.Sent, heavy.Refusals[api.RefusedPoolFull])

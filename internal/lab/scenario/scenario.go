@@ -49,13 +49,14 @@ type Sizes struct {
 // A Scenario is one story of trouble.
 type Scenario struct {
 	Name, Summary string
-	sizes         Sizes
+	// Steps names the parts that Options.Only can choose from.
+	Steps []string
+	sizes Sizes
 	// leastValidators is the smallest network that survives the trouble.
 	leastValidators int
 	// prepare adjusts the devnet's options, and play tells the story.
 	prepare func(*devnet.Options, Sizes)
 	play    func(*stage) error
-	steps   []step
 }
 
 // All lists the scenarios.
@@ -119,7 +120,7 @@ func Run(ctx context.Context, name string, options Options) (*Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	result := &Result{Scenario: name, Seed: options.Seed, Sizes: options.Sizes, Findings: []Finding{}, Home: folder, History: h.Path("history")}
-	st := &stage{Options: options, steps: s.steps, ctx: ctx, home: h, result: result, rng: rand.New(rand.NewPCG(options.Seed, 0)), began: time.Now()}
+	st := &stage{Options: options, ctx: ctx, home: h, result: result, rng: rand.New(rand.NewPCG(options.Seed, 0)), began: time.Now()}
 	err = st.perform(s)
 	running.Stop()
 	return result, conclude(result, err, options.Discard)
@@ -162,4 +163,29 @@ func conclude(result *Result, err error, discard bool) error {
 		err = fmt.Errorf("%s failed with seed %d: %w; its logs and history are in %s", result.Scenario, result.Seed, err, h)
 	}
 	return cmp.Or(err, home.WriteJSON(h.Path("result.json"), result))
+}
+
+// A step is a part of a scenario that can be played alone.
+type step[Story any] struct {
+	name string
+	play func(Story) error
+}
+
+func stepNames[Story any](steps []step[Story]) (names []string) {
+	for _, step := range steps {
+		names = append(names, step.name)
+	}
+	return names
+}
+
+func (s *Scenario) checkSteps(only []string) error {
+	for _, name := range only {
+		switch known := s.Steps; {
+		case len(known) == 0:
+			return fmt.Errorf("%s has no steps to choose from; leave out --only", s.Name)
+		case !slices.Contains(known, name):
+			return fmt.Errorf("%s has no step %.40q; choose from %s", s.Name, name, strings.Join(known, ", "))
+		}
+	}
+	return nil
 }

@@ -30,8 +30,14 @@ var slowConsumer = &Scenario{
 	play: playSlowConsumer,
 }
 
-func playSlowConsumer(s *stage) error {
-	slow := s.consumers[s.rng.IntN(len(s.consumers))]
+// A stall is the outages of one consumer.
+type stall struct {
+	*stage
+	slow netview.Ledger
+}
+
+func playSlowConsumer(stage *stage) error {
+	s := &stall{stage, stage.consumers[stage.rng.IntN(len(stage.consumers))]}
 	if err := s.startLoad(); err != nil {
 		return err
 	}
@@ -39,25 +45,25 @@ func playSlowConsumer(s *stage) error {
 	if err := s.sleep(3 * time.Second); err != nil {
 		return err
 	}
-	if err := s.stallAndReturn(slow); err != nil {
+	if err := s.stallAndReturn(); err != nil {
 		return err
 	}
-	if err := s.stallForGood(slow); err != nil {
+	if err := s.stallForGood(); err != nil {
 		return err
 	}
 	end := time.Now()
 	// Its nodes come back only so that the audit can read its blocks.
-	if err := s.mend((*fault.Devnet).Revive, on(slow)); err != nil {
+	if err := s.mend((*fault.Devnet).Revive, on(s.slow)); err != nil {
 		return err
 	}
 	s.stopLoad()
-	others := slices.DeleteFunc(slices.Clone(s.ledgers), func(l netview.Ledger) bool { return l.Name() == slow.Name() })
+	others := slices.DeleteFunc(slices.Clone(s.ledgers), func(l netview.Ledger) bool { return l.Name() == s.slow.Name() })
 	s.expectSteady("the other ledgers kept their pace", others, start, end)
 	return nil
 }
 
-func (s *stage) withdrawal(holder chain.Address) (provider.Withdrawal, error) {
-	stake, err := ask(s, provider.StakeQuery, provider.StakeRequest{Account: holder})
+func (s *stall) withdrawal(holder chain.Address) (provider.Withdrawal, error) {
+	stake, err := ask(s.stage, provider.StakeQuery, provider.StakeRequest{Account: holder})
 	if err != nil {
 		return provider.Withdrawal{}, err
 	}
@@ -67,9 +73,9 @@ func (s *stage) withdrawal(holder chain.Address) (provider.Withdrawal, error) {
 	return stake.Withdrawals[0], nil
 }
 
-func (s *stage) stallAndReturn(slow netview.Ledger) error {
-	s.say("killing every node of %s", slow.Name())
-	if err := s.inject((*fault.Devnet).Kill, on(slow)); err != nil {
+func (s *stall) stallAndReturn() error {
+	s.say("killing every node of %s", s.slow.Name())
+	if err := s.inject((*fault.Devnet).Kill, on(s.slow)); err != nil {
 		return err
 	}
 	operator := s.operators[0]
@@ -84,18 +90,18 @@ func (s *stage) stallAndReturn(slow netview.Ledger) error {
 	if err != nil {
 		return err
 	}
-	s.expect(waiting.Reason == provider.ReasonConsumers && slices.Contains(waiting.WaitingFor, slow.Name()),
+	s.expect(waiting.Reason == provider.ReasonConsumers && slices.Contains(waiting.WaitingFor, s.slow.Name()),
 		"past its unbonding period a withdrawal still waits, for %s %v", waiting.Reason, waiting.WaitingFor)
 
-	s.say("restarting %s", slow.Name())
-	if err := s.mend((*fault.Devnet).Revive, on(slow)); err != nil {
+	s.say("restarting %s", s.slow.Name())
+	if err := s.mend((*fault.Devnet).Revive, on(s.slow)); err != nil {
 		return err
 	}
 	var acknowledged uint64
 	paid, err := s.firstBlock("the withdrawal is paid", s.provider, client.BlockRange{From: left, Body: true, Results: true}, recoverWithin+s.Duration,
 		func(b *client.Block) (bool, error) {
 			for _, delivery := range b.Body.Deliveries {
-				if p := delivery.Packet; acknowledged == 0 && p != nil && p.Header.Ledger == slow.Record.ID && p.Header.MaturedThrough >= left {
+				if p := delivery.Packet; acknowledged == 0 && p != nil && p.Header.Ledger == s.slow.Record.ID && p.Header.MaturedThrough >= left {
 					acknowledged = b.Header.Height
 				}
 			}
@@ -105,9 +111,9 @@ func (s *stage) stallAndReturn(slow netview.Ledger) error {
 	if err != nil {
 		return err
 	}
-	record, err := ask(s, provider.LedgerQuery, provider.LedgerRequest{ID: slow.Record.ID})
+	record, err := ask(s.stage, provider.LedgerQuery, provider.LedgerRequest{ID: s.slow.Record.ID})
 	s.expect(acknowledged != 0 && paid.Header.Height <= acknowledged+1 && record.State == provider.StateRunning,
-		"%s returned and is %s; its acknowledgement came in provider block %d and the payment in %d", slow.Name(), record.State, acknowledged, paid.Header.Height)
+		"%s returned and is %s; its acknowledgement came in provider block %d and the payment in %d", s.slow.Name(), record.State, acknowledged, paid.Header.Height)
 	return err
 }
 
@@ -140,7 +146,7 @@ func (p *payday) read(b *client.Block) (done bool, _ error) {
 	return len(p.waiting) == 0, err
 }
 
-func (s *stage) stallForGood(slow netview.Ledger) error {
+func (s *stall) stallForGood() error {
 	orders, err := burst.Withdrawals(s.plan, s.plan.Accounts, s.Size)
 	if err != nil {
 		return err
@@ -149,8 +155,8 @@ func (s *stage) stallForGood(slow netview.Ledger) error {
 	for _, o := range orders {
 		day.waiting[o.Key.Address()] = true
 	}
-	s.say("killing %s for good, and starting %d withdrawals", slow.Name(), s.Size)
-	if err := s.inject((*fault.Devnet).Kill, on(slow)); err != nil {
+	s.say("killing %s for good, and starting %d withdrawals", s.slow.Name(), s.Size)
+	if err := s.inject((*fault.Devnet).Kill, on(s.slow)); err != nil {
 		return err
 	}
 	from, err := s.height(s.provider)
@@ -174,7 +180,7 @@ func (s *stage) stallForGood(slow netview.Ledger) error {
 		return err
 	}
 	s.expect(day.retired != 0 && day.first >= day.retired, "%s was retired in provider block %d, and %d withdrawals were paid in blocks %d to %d",
-		slow.Name(), day.retired, s.Size, day.first, day.last)
+		s.slow.Name(), day.retired, s.Size, day.first, day.last)
 	s.expectPace(last.Header.Time <= *waiting.Latest, "the last was paid at %v (published bound: %v)", last.Header.Time, *waiting.Latest)
 	s.expectPace(day.longestGap <= 1500, "no block that paid them came over %v after the one before (bound: 1.5s)", day.longestGap)
 	return nil

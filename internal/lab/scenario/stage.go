@@ -33,9 +33,8 @@ type stage struct {
 	rng    *rand.Rand
 	began  time.Time
 	result *Result
-	// step names the one of steps that is being played, if any.
-	steps []step
-	step  string
+	// step names the one that is being played, if any.
+	step string
 
 	// operators holds the key that controls each validator.
 	operators []chain.PrivateKey
@@ -47,8 +46,6 @@ type stage struct {
 	traffic load.Config
 	run     *load.Run
 	summary *figures.Summary
-	// wires lead from each host to its remote signer, in a scenario that has those.
-	wires map[string]*fault.Wire
 }
 
 // recoverWithin is how long a network that has been mended gets to work again.
@@ -117,6 +114,16 @@ func (s *stage) say(format string, arguments ...any) {
 	s.Progress("%4.0fs  %s", time.Since(s.began).Seconds(), fmt.Sprintf(format, arguments...))
 }
 
+// enters reports whether a step is to be played, and if so announces it.
+func (s *stage) enters(step string) bool {
+	isChosen := len(s.Only) == 0 || slices.Contains(s.Only, step)
+	if isChosen {
+		s.step = step
+		s.say("step %s", step)
+	}
+	return isChosen
+}
+
 // startLoad starts the honest load, whose stake changes leave some validators alone.
 func (s *stage) startLoad(spared ...string) (err error) {
 	s.traffic.Validators = slices.DeleteFunc(s.traffic.Validators, func(name string) bool { return slices.Contains(spared, name) })
@@ -177,12 +184,47 @@ func (s *stage) expectSteady(what string, ledgers []netview.Ledger, from, to tim
 		"%s: at least %d blocks in %.0f s, no gap over %d ms, %d transactions unsaved (bounds: 95%%, 2000 ms, 0)", what, fewest, seconds, longest, unsaved)
 }
 
+// expectCalm checks that a mended network saves all that it is sent, and ends the load.
+func (s *stage) expectCalm() error {
+	from := time.Now().Add(time.Second)
+	if err := s.sleep(8 * time.Second); err != nil {
+		return err
+	}
+	to := time.Now()
+	s.stopLoad()
+	var sent, saved uint64
+	for _, ledger := range s.over(from, to).Ledgers {
+		sent, saved = sent+ledger.Sent, saved+ledger.Saved
+	}
+	s.expectPace(sent > 0 && saved == sent, "once mended, the network saved %d of %d transactions", saved, sent)
+	return nil
+}
+
+func (s *stage) expectLittleRise(what string, ledgers []netview.Ledger, calm *figures.Report, from, to time.Time) {
+	flooded := s.over(from, to)
+	var worst figures.LedgerReport
+	var rise float64
+	for _, ledger := range ledgers {
+		line := flooded.Ledger(ledger.Name())
+		if ratio := float64(line.P99Ms) / float64(max(calm.Ledger(line.Name).P99Ms, 1)); ratio >= rise {
+			worst, rise = line, ratio
+		}
+	}
+	s.expectPace(rise < floodRise && worst.Sent > 0, "on the %s, honest p99 went at worst from %d to %d ms (bound: 20%% more)", what, calm.Ledger(worst.Name).P99Ms, worst.P99Ms)
+}
+
 // expectTransfersEnded allows for fees, which are sent also after the load.
 func (s *stage) expectTransfersEnded() {
 	if t := s.result.Audit.Transfers; s.traffic.Transfers > 0 && s.summary != nil {
 		s.expectPace(t.Delivered > 0 && (t.InFlight == 0 || t.OldestInFlight > s.summary.End),
 			"%d transfers were delivered and %d returned; %d are in flight, of which none may be the load's", t.Delivered, t.Returned, t.InFlight)
 	}
+}
+
+func (s *stage) expectNoPenalty() error {
+	penalties, err := s.net.Penalties(s.ctx)
+	s.expect(len(penalties) == 0, "%d validators were punished (due: none)", len(penalties))
+	return err
 }
 
 func (s *stage) expectNoCrash() error {

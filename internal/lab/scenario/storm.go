@@ -39,17 +39,17 @@ func playUpdateStorm(s *stage) error {
 		return err
 	}
 	cut := time.Now()
-	if err := s.storm(); err != nil {
+	if err := storm(s); err != nil {
 		return err
 	}
 	if err := s.sleep(time.Until(cut.Add(s.Duration))); err != nil {
 		return err
 	}
-	stood, err := s.expectHalted()
+	stood, err := expectHalted(s)
 	if err != nil {
 		return err
 	}
-	if err := s.expectCatchUp(stood); err != nil {
+	if err := expectCatchUp(s, stood); err != nil {
 		return err
 	}
 	end := time.Now()
@@ -60,7 +60,7 @@ func playUpdateStorm(s *stage) error {
 
 // storm sends bursts of delegations until one lands in a single block. The honest load supplies the
 // changes that follow.
-func (s *stage) storm() error {
+func storm(s *stage) error {
 	const attempts = 5
 	largest := 0
 	for attempt := 0; attempt < attempts && largest < s.Size; attempt++ {
@@ -80,7 +80,7 @@ func (s *stage) storm() error {
 }
 
 // expectHalted checks that no consumer has a block past its lease, and returns where each stands.
-func (s *stage) expectHalted() ([]*client.Status, error) {
+func expectHalted(s *stage) ([]*client.Status, error) {
 	stood, halted := make([]*client.Status, len(s.consumers)), 0
 	for i, consumer := range s.consumers {
 		var err error
@@ -95,7 +95,7 @@ func (s *stage) expectHalted() ([]*client.Status, error) {
 	return stood, nil
 }
 
-func (s *stage) expectCatchUp(stood []*client.Status) error {
+func expectCatchUp(s *stage, stood []*client.Status) error {
 	backlog, err := s.provider.Header(s.ctx, 0)
 	if err != nil {
 		return err
