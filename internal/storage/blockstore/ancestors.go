@@ -7,13 +7,20 @@ import (
 	"harbor/light"
 )
 
+// An ancestry keeps the headers of the blocks that are gone. The catalog's mutex guards it.
+type ancestry struct {
+	*catalog
+	// runs lists the files of kept headers, but for those whose last read the disk failed.
+	runs, misreadRuns runList
+}
+
 // Ancestors returns headers from top down, pruned ones too: at least one, and at most count or
 // light.MaxAncestors. They are what links an old receipt to a header that a client believes.
-func (s *Store) Ancestors(top uint64, count int) ([]chain.Header, error) {
+func (a *ancestry) Ancestors(top uint64, count int) ([]chain.Header, error) {
 	count = min(max(count, 1), light.MaxAncestors)
-	headers, err := s.readRun(top)
+	headers, err := a.readRun(top)
 	if err != nil {
-		if headers, err = s.headersDown(top, count); len(headers) > 0 {
+		if headers, err = a.headersDown(top, count); len(headers) > 0 {
 			err = nil
 		}
 	}
@@ -21,10 +28,10 @@ func (s *Store) Ancestors(top uint64, count int) ([]chain.Header, error) {
 }
 
 // headersDown reads segments as far as they are unbroken. If it ends early, the error says why.
-func (s *Store) headersDown(top uint64, count int) (headers []chain.Header, err error) {
+func (a *ancestry) headersDown(top uint64, count int) (headers []chain.Header, err error) {
 	for err == nil && len(headers) < count {
 		var header *chain.CertifiedHeader
-		if header, err = s.Header(top - uint64(len(headers))); err == nil {
+		if header, err = a.Header(top - uint64(len(headers))); err == nil {
 			headers = append(headers, header.Header)
 		}
 	}
@@ -32,9 +39,9 @@ func (s *Store) headersDown(top uint64, count int) (headers []chain.Header, err 
 }
 
 // runsIn returns the headers that a segment holds, cut at its holes. A read that fails is a hole too, and marks the segment.
-func (s *Store) runsIn(seg *segment) (runs [][]chain.Header) {
+func (a *ancestry) runsIn(seg *segment) (runs [][]chain.Header) {
 	for top := seg.last; top >= seg.first; {
-		headers, err := s.headersDown(top, int(min(top-seg.first+1, light.MaxAncestors)))
+		headers, err := a.headersDown(top, int(min(top-seg.first+1, light.MaxAncestors)))
 		if err != nil && !errors.Is(err, ErrAbsent) {
 			seg.misread.Store(true)
 		}
@@ -47,11 +54,11 @@ func (s *Store) runsIn(seg *segment) (runs [][]chain.Header) {
 }
 
 // KeepAncestors stores headers that the caller has verified, newest first, without their blocks.
-func (s *Store) KeepAncestors(headers []chain.Header) error {
-	if err := s.failure(); err != nil {
+func (a *ancestry) KeepAncestors(headers []chain.Header) error {
+	if err := a.failure(); err != nil {
 		return err
 	}
-	return s.stopOn(s.writeRuns(unfinishedRun, [][]chain.Header{headers}))
+	return a.stopOn(a.writeRuns(unfinishedRun, [][]chain.Header{headers}))
 }
 
 // A gap is the highest header that is absent below a hole. Its height is 0 if there is none.
@@ -61,35 +68,35 @@ type gap struct {
 }
 
 // MissingAncestor returns the highest header below First that Ancestors lacks.
-func (s *Store) MissingAncestor() (light.Link, bool) {
-	s.mutex.Lock()
-	if s.gap == nil || s.gap.hole != s.hole {
-		s.gap = &gap{s.hole, light.Link{Height: s.highestAbsent(s.hole)}}
+func (a *ancestry) MissingAncestor() (light.Link, bool) {
+	a.mutex.Lock()
+	if a.gap == nil || a.gap.hole != a.hole {
+		a.gap = &gap{a.hole, light.Link{Height: a.highestAbsent(a.hole)}}
 	}
-	asked := s.gap
+	asked := a.gap
 	found := *asked
-	s.mutex.Unlock()
+	a.mutex.Unlock()
 	if found.Height == 0 || found.Hash != (chain.Hash{}) {
 		return found.Link, found.Height > 0
 	}
-	above, err := s.Ancestors(found.Height+1, 1)
+	above, err := a.Ancestors(found.Height+1, 1)
 	if err != nil {
 		return light.Link{}, false
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	asked.Hash = above[0].Parent
 	return asked.Link, true
 }
 
-func (s *Store) highestAbsent(top uint64) uint64 {
+func (a *ancestry) highestAbsent(top uint64) uint64 {
 	for top > 0 {
-		place, found := s.search(top)
-		if r, kept := s.runs.of(top); kept {
+		place, found := a.search(top)
+		if r, kept := a.runs.of(top); kept {
 			top = r.first - 1
-		} else if found && s.segments[place].index == nil {
-			top = s.segments[place].first - 1
-		} else if seg, e, err := s.entryIn(s.segments, top); err == nil && !seg.isSuspect(e.Frame) {
+		} else if found && a.segments[place].index == nil {
+			top = a.segments[place].first - 1
+		} else if seg, e, err := a.entryIn(a.segments, top); err == nil && !seg.isSuspect(e.Frame) {
 			top--
 		} else {
 			break

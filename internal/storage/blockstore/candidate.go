@@ -50,21 +50,21 @@ func (b *batch) addCandidate(d *Draft, note []byte, parent lender) staged {
 
 // WriteAhead starts a draft's bytes so far on their way to the disk, if they are many, and does not wait
 // for them. The draft must be of the block at height.
-func (s *Store) WriteAhead(height uint64, d *Draft) error {
-	if d.packer == nil || len(d.packer.out)-d.ahead < s.pieceBytes || len(d.pieces) == mostPieces {
+func (w *writer) WriteAhead(height uint64, d *Draft) error {
+	if d.packer == nil || len(d.packer.out)-d.ahead < w.pieceBytes || len(d.pieces) == mostPieces {
 		return nil
 	}
-	s.writer.Lock()
-	defer s.writer.Unlock()
-	if len(d.pieces) == 0 && height <= s.drafted {
+	w.turn.Lock()
+	defer w.turn.Unlock()
+	if len(d.pieces) == 0 && height <= w.drafted {
 		return nil
 	}
 	var piece frame
-	written, err := s.writeNext(height, disk.StartFlush, func(b *batch, _ lender) {
+	written, err := w.writeNext(height, disk.StartFlush, func(b *batch, _ lender) {
 		piece = b.add(kindPiece, func(out []byte) []byte { return append(out, d.packer.out[d.ahead:]...) })
 	})
 	if written {
-		s.drafted, d.pieces, d.ahead = height, append(d.pieces, piece), len(d.packer.out)
+		w.drafted, d.pieces, d.ahead = height, append(d.pieces, piece), len(d.packer.out)
 	}
 	return err
 }
@@ -72,62 +72,62 @@ func (s *Store) WriteAhead(height uint64, d *Draft) error {
 // Stage stores a finished draft that may become the next block, together with a note of the caller's,
 // durably and with one flush. It declines a block that is not the next, is not the first to be staged at
 // its height, or is so small that writing it twice costs less than keeping two frames for it.
-func (s *Store) Stage(d *Draft, note []byte) (stored bool, err error) {
-	s.writer.Lock()
-	defer s.writer.Unlock()
-	if d.header.Height <= s.staged.Header.Height || d.ahead+len(d.front)+len(d.rest) < s.stageFrom {
+func (w *writer) Stage(d *Draft, note []byte) (stored bool, err error) {
+	w.turn.Lock()
+	defer w.turn.Unlock()
+	if d.header.Height <= w.staged.Header.Height || d.ahead+len(d.front)+len(d.rest) < w.stageFrom {
 		return false, nil
 	}
 	var next staged
-	stored, err = s.writeNext(d.header.Height, disk.File.Sync, func(b *batch, parent lender) { next = b.addCandidate(d, note, parent) })
+	stored, err = w.writeNext(d.header.Height, disk.File.Sync, func(b *batch, parent lender) { next = b.addCandidate(d, note, parent) })
 	if stored {
-		s.staged = next
+		w.staged = next
 	}
 	return stored, err
 }
 
 // writeNext adds frames to the segment of a height, if that is the one after Last.
-func (s *Store) writeNext(height uint64, flush func(disk.File) error, add func(*batch, lender)) (written bool, _ error) {
-	if err := s.failure(); err != nil || height != s.Last()+1 {
+func (w *writer) writeNext(height uint64, flush func(disk.File) error, add func(*batch, lender)) (written bool, _ error) {
+	if err := w.failure(); err != nil || height != w.Last()+1 {
 		return false, err
 	}
-	s.mutex.Lock()
-	seg, err := s.segmentToWrite(height)
-	b := batch{bytes: s.buffer[:0]}
+	w.mutex.Lock()
+	seg, err := w.segmentToWrite(height)
+	b := batch{bytes: w.buffer[:0]}
 	if err == nil {
 		if b.offset = seg.index.End; seg.sealed {
-			err = s.rename(seg, false)
+			err = w.rename(seg, false)
 		}
 	}
-	s.mutex.Unlock()
+	w.mutex.Unlock()
 	if err != nil {
-		return false, s.stopOn(err)
+		return false, w.stopOn(err)
 	}
-	add(&b, s.lenderTo(seg, height))
-	if err := s.writeBatch(seg, &b, flush); err != nil {
-		return false, s.stopOn(err)
+	add(&b, w.lenderTo(seg, height))
+	if err := w.writeBatch(seg, &b, flush); err != nil {
+		return false, w.stopOn(err)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	seg.index.End = b.end()
 	return true, nil
 }
 
 // Staged returns the newest candidate that Open found whole, and its note, or else nil. It may have
 // become final since. The call comes before any write.
-func (s *Store) Staged() (block *chain.Block, note []byte, err error) {
-	c := &s.staged
+func (w *writer) Staged() (block *chain.Block, note []byte, err error) {
+	c := &w.staged
 	if !c.frame.exists() {
 		return nil, nil, nil
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	seg, err := s.segmentFor(c.Header.Height)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	seg, err := w.segmentFor(c.Header.Height)
 	if err != nil {
 		return nil, nil, err
 	}
 	var stored contents
-	err = s.withFile(seg, func(file disk.File) error {
+	err = w.withFile(seg, func(file disk.File) error {
 		results, named, err := c.placement().results(file)
 		if err == nil {
 			stored, err = c.placement().contents(file, &c.Header, results, named)

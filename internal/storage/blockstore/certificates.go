@@ -30,29 +30,29 @@ func (seg *segment) thinForm() *segment {
 	return &segment{first: seg.first, last: seg.last, sealed: true, thin: true}
 }
 
-func (s *Store) listThin(seg *segment) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.addThin(seg)
+func (c *catalog) listThin(seg *segment) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addThin(seg)
 }
 
-func (s *Store) addThin(seg *segment) {
-	if place, listed := searchIn(s.thin, seg.first); listed {
-		s.thin[place] = seg
+func (c *catalog) addThin(seg *segment) {
+	if place, listed := searchIn(c.thin, seg.first); listed {
+		c.thin[place] = seg
 	} else {
-		s.thin = slices.Insert(s.thin, place, seg)
+		c.thin = slices.Insert(c.thin, place, seg)
 	}
 }
 
 // certifiedEntryOf is entryOf for a reader that wants only a header or a set, which outlast their block.
-func (s *Store) certifiedEntryOf(height uint64) (*segment, *entry, error) {
-	seg, e, err := s.entryIn(s.segments, height)
-	if errors.Is(err, ErrAbsent) && height < s.floor {
-		return s.entryIn(s.thin, height)
+func (c *catalog) certifiedEntryOf(height uint64) (*segment, *entry, error) {
+	seg, e, err := c.entryIn(c.segments, height)
+	if errors.Is(err, ErrAbsent) && height < c.floor {
+		return c.entryIn(c.thin, height)
 	}
 	// A pruned segment with a bad sector stays beside the thin form that peers have helped to make.
-	if err == nil && height < s.floor && (seg.misread.Load() || !seg.certifies(e)) {
-		if thin, fetched, err := s.entryIn(s.thin, height); err == nil && thin.certifies(fetched) {
+	if err == nil && height < c.floor && (seg.misread.Load() || !seg.certifies(e)) {
+		if thin, fetched, err := c.entryIn(c.thin, height); err == nil && thin.certifies(fetched) {
 			return thin, fetched, nil
 		}
 	}
@@ -60,7 +60,7 @@ func (s *Store) certifiedEntryOf(height uint64) (*segment, *entry, error) {
 }
 
 // thinOut returns the file of a segment's thin form, and whether that is whole. It leaves out what is damaged, unless that has been fetched.
-func (s *Store) thinOut(seg *segment, fetched ...*Record) (file []byte, whole bool, _ error) {
+func (s *sweeper) thinOut(seg *segment, fetched ...*Record) (file []byte, whole bool, _ error) {
 	var b batch
 	var base baseSet
 	x := &index{Blocks: make([]entry, s.segmentBlocks)}
@@ -86,7 +86,7 @@ func (s *Store) thinOut(seg *segment, fetched ...*Record) (file []byte, whole bo
 	return b.bytes, x.isComplete(), nil
 }
 
-func (s *Store) certifiedAt(height uint64, fetched []*Record) (*chain.CertifiedHeader, *chain.Set, error) {
+func (s *sweeper) certifiedAt(height uint64, fetched []*Record) (*chain.CertifiedHeader, *chain.Set, error) {
 	if at := slices.IndexFunc(fetched, func(r *Record) bool { return r.Header.Height == height }); at >= 0 {
 		return new(fetched[at].CertifiedHeader), fetched[at].Signers, nil
 	}
@@ -114,9 +114,9 @@ func leanest(own, attendance *chain.Certificate, set *chain.Set) chain.Certifica
 }
 
 // attendanceIn returns the attendance in a block, pruned or not, or nil if that cannot be read.
-func (s *Store) attendanceIn(height uint64) *chain.Certificate {
+func (s *sweeper) attendanceIn(height uint64) *chain.Certificate {
 	anyBlock := func(height uint64) (*segment, *entry, error) { return s.entryIn(s.segments, height) }
-	front, err := read(s, anyBlock, height, func(r *Record) []byte { return r.Body }, (*reading).front)
+	front, err := read(s.catalog, anyBlock, height, func(r *Record) []byte { return r.Body }, (*reading).front)
 	if err != nil {
 		return nil
 	}

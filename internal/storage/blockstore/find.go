@@ -17,6 +17,12 @@ type blockFingerprints struct {
 	sorted []byte
 }
 
+// A finder looks for transactions. The catalog's mutex guards its cache.
+type finder struct {
+	*catalog
+	fingerprints [cachedFingerprints]blockFingerprints
+}
+
 // Find returns the place of a transaction. Its id tells the span of time in which its block must
 // lie, so there is no index of transactions: Find searches the fingerprints of each block of that
 // span, and reads results only on a match.
@@ -24,16 +30,16 @@ type blockFingerprints struct {
 // ErrAbsent says that no block up to Last holds the transaction. It speaks for no later block, so
 // to call a transaction expired, read the time of Last's header first. If a block that could hold
 // the transaction is absent, damaged or pruned, the error is ErrIncomplete.
-func (s *Store) Find(id chain.TxID) (height uint64, index uint32, err error) {
+func (f *finder) Find(id chain.TxID) (height uint64, index uint32, err error) {
 	latest := id.Expiry()
 	earliest := latest - min(latest, chain.Time(chain.MaxTxLifetime))
-	next, err := s.lastUpTo(latest)
+	next, err := f.lastUpTo(latest)
 	if err != nil {
 		return 0, 0, err
 	}
 	for outcome := ErrAbsent; ; next = height - 1 {
 		var e entry
-		if height, e, err = s.nearest(next); err != nil {
+		if height, e, err = f.nearest(next); err != nil {
 			return 0, 0, err
 		}
 		// Any heights that were passed over are later than e, and no earlier block has ended the search.
@@ -43,7 +49,7 @@ func (s *Store) Find(id chain.TxID) (height uint64, index uint32, err error) {
 		if height == 0 || e.Time < earliest {
 			return 0, 0, outcome
 		}
-		index, err := s.findIn(height, e, id)
+		index, err := f.findIn(height, e, id)
 		switch {
 		case errors.Is(err, ErrAbsent):
 			outcome = ErrIncomplete
@@ -59,22 +65,22 @@ func (s *Store) Find(id chain.TxID) (height uint64, index uint32, err error) {
 }
 
 // nearest is atOrBelow for callers that do not hold the mutex.
-func (s *Store) nearest(height uint64) (uint64, entry, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.closed {
+func (f *finder) nearest(height uint64) (uint64, entry, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.closed {
 		return 0, entry{}, ErrClosed
 	}
-	return s.atOrBelow(height)
+	return f.atOrBelow(height)
 }
 
 // lastUpTo returns the height above which all blocks are known to be later than a time. Most ids are
 // recent, so it steps back from the last block in doubling strides before it bisects.
-func (s *Store) lastUpTo(time chain.Time) (uint64, error) {
-	low, high := uint64(0), s.Last()
+func (f *finder) lastUpTo(time chain.Time) (uint64, error) {
+	low, high := uint64(0), f.Last()
 	for stride := uint64(1); low < high; stride = min(2*stride, maxHeight) {
 		probe := high + 1 - min(stride, (high-low+1)/2)
-		height, e, err := s.nearest(probe)
+		height, e, err := f.nearest(probe)
 		switch {
 		case err != nil:
 			return 0, err
@@ -88,11 +94,11 @@ func (s *Store) lastUpTo(time chain.Time) (uint64, error) {
 }
 
 // findIn returns the index of a transaction in one block, or −1.
-func (s *Store) findIn(height uint64, e entry, id chain.TxID) (int, error) {
+func (f *finder) findIn(height uint64, e entry, id chain.TxID) (int, error) {
 	if e.Frame.Sizes[partFingerprints] == disk.ChecksumBytes {
 		return -1, nil
 	}
-	sorted, err := s.fingerprintsOf(height)
+	sorted, err := f.fingerprintsOf(height)
 	if err != nil {
 		return -1, err
 	}
@@ -101,7 +107,7 @@ func (s *Store) findIn(height uint64, e entry, id chain.TxID) (int, error) {
 	if i := sort.Search(count, func(i int) bool { return at(i) >= wanted }); i == count || at(i) != wanted {
 		return -1, nil
 	}
-	results, err := s.Results(height)
+	results, err := f.Results(height)
 	if err != nil {
 		return -1, err
 	}
@@ -110,21 +116,21 @@ func (s *Store) findIn(height uint64, e entry, id chain.TxID) (int, error) {
 	}), nil
 }
 
-func (s *Store) fingerprintsOf(height uint64) ([]byte, error) {
-	slot := &s.fingerprints[height%cachedFingerprints]
-	s.mutex.Lock()
+func (f *finder) fingerprintsOf(height uint64) ([]byte, error) {
+	slot := &f.fingerprints[height%cachedFingerprints]
+	f.mutex.Lock()
 	cached := *slot
-	s.mutex.Unlock()
+	f.mutex.Unlock()
 	if cached.height == height {
 		return cached.sorted, nil
 	}
 	fromRecord := func(r *Record) []byte { return appendFingerprints(nil, r.Results[:r.Header.TxCount]) }
-	sorted, err := read(s, s.entryOf, height, fromRecord, (*reading).fingerprints)
+	sorted, err := read(f.catalog, f.entryOf, height, fromRecord, (*reading).fingerprints)
 	if err != nil {
 		return nil, err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	*slot = blockFingerprints{height, sorted}
 	return sorted, nil
 }

@@ -12,19 +12,19 @@ const sectorBytes = 4096
 
 // segmentToWrite is segmentFor before a write. A sealed file of which a read has failed takes none: a write would cut off
 // all that the failure has hidden from a scan, and one to part of a bad sector fails too.
-func (s *Store) segmentToWrite(height uint64) (*segment, error) {
-	seg, err := s.segmentFor(height)
+func (w *writer) segmentToWrite(height uint64) (*segment, error) {
+	seg, err := w.segmentFor(height)
 	if err != nil || !seg.sealed || !seg.misread.Load() {
 		return seg, err
 	}
-	defer s.findHole()
+	defer w.findHole()
 	// The failure may have passed. But only a start may find blocks above the last.
-	if seg.partlyScanned && seg.last <= s.last {
-		s.rereadDamaged(seg)
+	if seg.partlyScanned && seg.last <= w.last {
+		w.rereadDamaged(seg)
 	}
-	x, err := s.indexOf(seg)
+	x, err := w.indexOf(seg)
 	if err == nil && seg.misread.Load() && !x.isComplete() {
-		err = s.openCopy(seg)
+		err = w.openCopy(seg)
 	}
 	seg.partlyScanned = false
 	return seg, err
@@ -32,10 +32,10 @@ func (s *Store) segmentToWrite(height uint64) (*segment, error) {
 
 // openCopy has a sealed segment mended in a copy, which takes the file's place once it is whole. Until then
 // each start deletes the copy, and reads the sealed file again.
-func (s *Store) openCopy(seg *segment) error {
-	err := s.withFile(seg, func(sealed disk.File) error {
+func (w *writer) openCopy(seg *segment) error {
+	err := w.withFile(seg, func(sealed disk.File) error {
 		seg.sealed = false
-		return s.withFile(seg, func(open disk.File) error {
+		return w.withFile(seg, func(open disk.File) error {
 			whole, err := copyReadable(open, sealed, int64(seg.index.End))
 			if err == nil && !whole {
 				seg.forgetDamaged(open)

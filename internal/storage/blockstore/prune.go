@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"sort"
 	"strconv"
 	"strings"
+	"sync"
 
 	"harbor/chain"
 	"harbor/internal/storage/disk"
@@ -22,71 +22,58 @@ func parseFloorName(name string) (floor uint64, ok bool) {
 	return floor, ok && err == nil && floor > 0
 }
 
-// IsPruned reports whether a block is gone for good. Any other that is absent will be fetched.
-func (s *Store) IsPruned(height uint64) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return height < s.floor
-}
-
-// OlderThan returns the highest height up to top below which every block is known to be older than a time, or 0 if
-// none that is held is. It reads only indexes. A gap does not hide the blocks below it.
-func (s *Store) OlderThan(time chain.Time, top uint64) (below uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	// Times rise with height, so this holds from some height on.
-	mayBeRecent := func(height int) bool {
-		held, e, err := s.atOrBelow(uint64(height))
-		return err != nil || held > 0 && e.Time >= time
-	}
-	if old, _, err := s.atOrBelow(uint64(max(sort.Search(int(top), mayBeRecent), 1) - 1)); err == nil && old > 0 {
-		return old + 1
-	}
-	return 0
-}
-
 // Prune drops the blocks below a height for good, but never the last. Sweep then frees their space.
-func (s *Store) Prune(below uint64) error {
-	s.writer.Lock()
-	defer s.writer.Unlock()
-	if err := s.sealUnsealed(); err != nil {
+func (w *writer) Prune(below uint64) error {
+	w.turn.Lock()
+	defer w.turn.Unlock()
+	if err := w.sealUnsealed(); err != nil {
 		return err
 	}
-	if below = min(below, s.Last()); below <= s.floor {
+	if below = min(below, w.Last()); below <= w.floor {
 		return nil
 	}
-	if err := s.saveFloor(below); err != nil {
-		return s.stopOn(err)
+	if err := w.saveFloor(below); err != nil {
+		return w.stopOn(err)
 	}
-	s.mutex.Lock()
-	s.floor, s.hole = below, max(s.hole, below-1)
-	s.mutex.Unlock()
+	w.mutex.Lock()
+	w.floor, w.hole = below, max(w.hole, below-1)
+	w.mutex.Unlock()
 	return nil
 }
 
-func (s *Store) saveFloor(floor uint64) error {
+func (w *writer) saveFloor(floor uint64) error {
 	name := fmt.Sprintf("%s%012d", floorPrefix, floor)
-	if s.floorName != "" {
-		old := s.floorName
-		s.floorName = name
-		return s.fs.Rename(old, name)
+	if w.floorName != "" {
+		old := w.floorName
+		w.floorName = name
+		return w.fs.Rename(old, name)
 	}
-	file, err := s.fs.Open(name)
+	file, err := w.fs.Open(name)
 	if err != nil {
 		return err
 	}
-	s.floorName = name
+	w.floorName = name
 	return file.Close()
 }
 
 const unfinishedSweep = "pruned.new"
+
+// A sweeper frees the space of pruned blocks, and keeps what must outlast them.
+type sweeper struct {
+	*catalog
+	ancestry *ancestry
+	// thinning is held by whoever writes thin segments or their reserve.
+	thinning sync.Mutex
+	// horizon is the newest that Sweep was given. The catalog's mutex guards it.
+	horizon uint64
+}
 
 // Sweep deletes one file that is no longer needed, and reports whether to call it again. A pruned segment
 // leaves its headers, for good: see Ancestors. It also leaves its certificates and sets, until the
 // provider's horizon has passed the stake that they rest on. A horizon of 0 passes none.
 //
 // Sweep holds up no writer, since none goes below the floor. One call may run at a time.
-func (s *Store) Sweep(horizon uint64) (swept bool, err error) {
+func (s *sweeper) Sweep(horizon uint64) (swept bool, err error) {
 	if err := s.failure(); err != nil {
 		return false, err
 	}
@@ -117,7 +104,7 @@ func (s *Store) Sweep(horizon uint64) (swept bool, err error) {
 	return true, s.stopOn(err)
 }
 
-func (s *Store) nextToSweep(segments []*segment) *segment {
+func (s *sweeper) nextToSweep(segments []*segment) *segment {
 	place := slices.IndexFunc(segments, func(seg *segment) bool { return !seg.putOff })
 	if place < 0 || segments[place].last >= s.floor {
 		return nil
@@ -132,9 +119,9 @@ func (s *Store) nextToSweep(segments []*segment) *segment {
 
 // putsOff leaves a segment to a later run of sweeps if a read of it has failed, since the failure may pass and the
 // file be the only copy. One with a bad sector goes once peers have sent its headers, and the horizon has passed them.
-func (s *Store) putsOff(seg *segment, horizon uint64) bool {
+func (s *sweeper) putsOff(seg *segment, horizon uint64) bool {
 	for top := seg.last; seg.misread.Load() && top >= seg.first; {
-		kept, err := s.readRun(top)
+		kept, err := s.ancestry.readRun(top)
 		if err != nil || kept[0].NextProviderHeight >= horizon {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
@@ -147,7 +134,7 @@ func (s *Store) putsOff(seg *segment, horizon uint64) bool {
 }
 
 // isLiable reports whether the newest header of a segment names a set that the horizon has not passed.
-func (s *Store) isLiable(seg *segment, horizon uint64) bool {
+func (s *sweeper) isLiable(seg *segment, horizon uint64) bool {
 	own := func(height uint64) (*segment, *entry, error) { return s.entryIn([]*segment{seg}, height) }
 	for height := seg.last; height >= seg.first; height-- {
 		if newest, err := s.headerBy(own, height); !errors.Is(err, ErrAbsent) {
@@ -158,7 +145,7 @@ func (s *Store) isLiable(seg *segment, horizon uint64) bool {
 }
 
 // removePruned deletes a segment only once all that must outlast it is durable elsewhere.
-func (s *Store) removePruned(seg *segment, horizon uint64) error {
+func (s *sweeper) removePruned(seg *segment, horizon uint64) error {
 	isLiable, err := s.isLiable(seg, horizon), s.keepHeadersOf(seg)
 	// What the segment holds is served from it for as long as it stays.
 	if err == nil && isLiable && !seg.misread.Load() {
@@ -190,7 +177,7 @@ func (s *Store) removePruned(seg *segment, horizon uint64) error {
 	return nil
 }
 
-func (s *Store) keepThin(seg *segment) error {
+func (s *sweeper) keepThin(seg *segment) error {
 	thinned, _, err := s.thinOut(seg)
 	if err != nil {
 		return err
@@ -198,7 +185,7 @@ func (s *Store) keepThin(seg *segment) error {
 	return s.saveThin(seg.thinForm(), thinned)
 }
 
-func (s *Store) saveThin(thin *segment, thinned []byte) error {
+func (s *sweeper) saveThin(thin *segment, thinned []byte) error {
 	err := s.writeWhole(unfinishedSweep, thin.name(), thinned)
 	if err == nil {
 		s.listThin(thin)
@@ -207,20 +194,20 @@ func (s *Store) saveThin(thin *segment, thinned []byte) error {
 }
 
 // keepHeadersOf gives the headers of a segment's heights files of their own, unless they have them.
-func (s *Store) keepHeadersOf(seg *segment) error {
-	return s.writeRuns(unfinishedSweep, slices.DeleteFunc(s.runsIn(seg), func(headers []chain.Header) bool {
-		kept, err := s.readRun(headers[0].Height)
+func (s *sweeper) keepHeadersOf(seg *segment) error {
+	return s.ancestry.writeRuns(unfinishedSweep, slices.DeleteFunc(s.ancestry.runsIn(seg), func(headers []chain.Header) bool {
+		kept, err := s.ancestry.readRun(headers[0].Height)
 		return err == nil && len(kept) >= len(headers)
 	}))
 }
 
-func (s *Store) unlist(list *[]*segment, seg *segment) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	*list, s.gap = slices.DeleteFunc(*list, func(other *segment) bool { return other == seg }), nil
+func (c *catalog) unlist(list *[]*segment, seg *segment) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	*list, c.gap = slices.DeleteFunc(*list, func(other *segment) bool { return other == seg }), nil
 }
 
-func (s *Store) remove(list *[]*segment, seg *segment) error {
+func (s *sweeper) remove(list *[]*segment, seg *segment) error {
 	s.unlist(list, seg)
 	if !seg.sealed {
 		// It may be a copy: see openCopy.

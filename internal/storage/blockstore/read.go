@@ -11,38 +11,38 @@ import (
 
 // Header returns the certified header at a height. It does not read the body, and
 // finds the headers of pruned blocks as far back as Sweep has kept them. So does Signers.
-func (s *Store) Header(height uint64) (*chain.CertifiedHeader, error) {
-	return s.headerBy(s.certifiedEntryOf, height)
+func (c *catalog) Header(height uint64) (*chain.CertifiedHeader, error) {
+	return c.headerBy(c.certifiedEntryOf, height)
 }
 
-func (s *Store) headerBy(find lookup, height uint64) (*chain.CertifiedHeader, error) {
-	return read(s, find, height, func(r *Record) *chain.CertifiedHeader { return new(r.CertifiedHeader) }, (*reading).header)
+func (c *catalog) headerBy(find lookup, height uint64) (*chain.CertifiedHeader, error) {
+	return read(c, find, height, func(r *Record) *chain.CertifiedHeader { return new(r.CertifiedHeader) }, (*reading).header)
 }
 
 // Signers returns the validator set that certified a height.
-func (s *Store) Signers(height uint64) (*chain.Set, error) {
-	return read(s, s.certifiedEntryOf, height, func(r *Record) *chain.Set { return r.Signers }, (*reading).signers)
+func (c *catalog) Signers(height uint64) (*chain.Set, error) {
+	return read(c, c.certifiedEntryOf, height, func(r *Record) *chain.Set { return r.Signers }, (*reading).signers)
 }
 
 // Results returns the encoded results at a height.
-func (s *Store) Results(height uint64) ([][]byte, error) {
-	return s.ResultsNaming(height, chain.Address{})
+func (c *catalog) Results(height uint64) ([][]byte, error) {
+	return c.ResultsNaming(height, chain.Address{})
 }
 
 // ResultsNaming is Results, but may return nil, at a fraction of the cost, if no event of the block
 // names an account. The zero address asks for the results in any case.
-func (s *Store) ResultsNaming(height uint64, account chain.Address) ([][]byte, error) {
-	return read(s, s.entryOf, height, func(r *Record) [][]byte { return r.Results }, func(r *reading) ([][]byte, error) { return r.results(account) })
+func (c *catalog) ResultsNaming(height uint64, account chain.Address) ([][]byte, error) {
+	return read(c, c.entryOf, height, func(r *Record) [][]byte { return r.Results }, func(r *reading) ([][]byte, error) { return r.results(account) })
 }
 
 // Record returns all that is stored for a height.
-func (s *Store) Record(height uint64) (*Record, error) {
-	return read(s, s.entryOf, height, func(r *Record) *Record { return r }, (*reading).record)
+func (c *catalog) Record(height uint64) (*Record, error) {
+	return read(c, c.entryOf, height, func(r *Record) *Record { return r }, (*reading).record)
 }
 
-// A reading is one block's place, with its file open. It is used without the store's mutex.
+// A reading is one block's place, with its file open. It is used without the catalog's mutex.
 type reading struct {
-	store   *Store
+	catalog *catalog
 	segment *segment
 	height  uint64
 	file    disk.File
@@ -65,12 +65,12 @@ type unpackedBlock struct {
 	contents
 }
 
-// A lookup finds the entry of a height, under the store's mutex.
+// A lookup finds the entry of a height, under the catalog's mutex.
 type lookup func(height uint64) (*segment, *entry, error)
 
 // read takes something of a block from its cached record, or else from its file.
-func read[T any](s *Store, find lookup, height uint64, cached func(*Record) T, stored func(*reading) (T, error)) (value T, err error) {
-	record, r, err := s.locate(find, height)
+func read[T any](c *catalog, find lookup, height uint64, cached func(*Record) T, stored func(*reading) (T, error)) (value T, err error) {
+	record, r, err := c.locate(find, height)
 	switch {
 	case err != nil:
 		return value, err
@@ -82,44 +82,44 @@ func read[T any](s *Store, find lookup, height uint64, cached func(*Record) T, s
 }
 
 // locate returns a block's cached record, or else opens its file.
-func (s *Store) locate(find lookup, height uint64) (*Record, *reading, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.closed {
+func (c *catalog) locate(find lookup, height uint64) (*Record, *reading, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closed {
 		return nil, nil, ErrClosed
 	}
 	seg, e, err := find(height)
 	if err != nil {
 		return nil, nil, err
 	}
-	if record := s.records[height%cachedRecords]; record != nil && record.Header.Height == height {
+	if record := c.records[height%cachedRecords]; record != nil && record.Header.Height == height {
 		return record, nil, nil
 	}
-	r, err := s.open(seg, e, height)
+	r, err := c.open(seg, e, height)
 	return nil, r, err
 }
 
-func (s *Store) open(seg *segment, e *entry, height uint64) (*reading, error) {
-	file, err := s.fs.Open(seg.name())
+func (c *catalog) open(seg *segment, e *entry, height uint64) (*reading, error) {
+	file, err := c.fs.Open(seg.name())
 	if err != nil {
 		return nil, fmt.Errorf("cannot read block %d: %w", height, err)
 	}
-	return &reading{store: s, segment: seg, height: height, file: watchedFile{file, seg}, block: e.Frame, set: seg.index.Sets[e.Set]}, nil
+	return &reading{catalog: c, segment: seg, height: height, file: watchedFile{file, seg}, block: e.Frame, set: seg.index.Sets[e.Set]}, nil
 }
 
 // entryOf returns the entry of a block that is there, and its segment with the index in memory.
-func (s *Store) entryOf(height uint64) (*segment, *entry, error) {
-	if height < s.floor {
-		return s.entryIn(nil, height)
+func (c *catalog) entryOf(height uint64) (*segment, *entry, error) {
+	if height < c.floor {
+		return c.entryIn(nil, height)
 	}
-	return s.entryIn(s.segments, height)
+	return c.entryIn(c.segments, height)
 }
 
 // entryIn is entryOf without the floor. A pruned block is there until its segment is deleted.
-func (s *Store) entryIn(segments []*segment, height uint64) (*segment, *entry, error) {
+func (c *catalog) entryIn(segments []*segment, height uint64) (*segment, *entry, error) {
 	if place, found := searchIn(segments, height); found {
 		seg := segments[place]
-		x, err := s.indexOf(seg)
+		x, err := c.indexOf(seg)
 		if err != nil {
 			return nil, nil, fmt.Errorf("cannot read block %d: %w", height, err)
 		}
@@ -136,18 +136,18 @@ func (r *reading) lose(lost frame, cause error) error {
 	if err := checkReadable(r.file); err != nil {
 		return fmt.Errorf("cannot read block %d: %w", r.height, err)
 	}
-	s := r.store
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.suspectPruned(r.segment, lost)
-	if seg, e, err := s.entryOf(r.height); err == nil && lost.exists() {
+	c := r.catalog
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.suspectPruned(r.segment, lost)
+	if seg, e, err := c.entryOf(r.height); err == nil && lost.exists() {
 		switch set := &seg.index.Sets[e.Set]; lost {
 		case e.Frame:
 			seg.forgetBlock(e, r.at)
 		case set.Frame:
 			seg.forgetSet(set)
 		}
-		s.findHole()
+		c.findHole()
 	}
 	return fmt.Errorf("block %d is %w until it is fetched again: %w", r.height, ErrAbsent, cause)
 }
@@ -164,7 +164,7 @@ func (r *reading) header() (*chain.CertifiedHeader, error) {
 }
 
 func (r *reading) signers() (*chain.Set, error) {
-	if known := r.store.set.Load(); known != nil && known.segment == r.segment && known.frame == r.set.Frame {
+	if known := r.catalog.set.Load(); known != nil && known.segment == r.segment && known.frame == r.set.Frame {
 		return known.set, nil
 	}
 	set, err := readSet(r.file, r.set.Frame)
@@ -174,7 +174,7 @@ func (r *reading) signers() (*chain.Set, error) {
 	if err != nil {
 		return nil, r.lose(r.set.Frame, err)
 	}
-	r.store.set.Store(&decodedSet{r.segment, r.set.Frame, set})
+	r.catalog.set.Store(&decodedSet{r.segment, r.set.Frame, set})
 	return set, nil
 }
 
@@ -233,13 +233,13 @@ func (r *reading) rest(results [][]byte, named *accounts) (contents, error) {
 		return contents{}, r.lose(r.block, err)
 	}
 	if named != nil {
-		r.store.unpacked[r.height%cachedUnpacked].Store(&unpackedBlock{r.height, whole})
+		r.catalog.unpacked[r.height%cachedUnpacked].Store(&unpackedBlock{r.height, whole})
 	}
 	return whole, nil
 }
 
 func (r *reading) unpackedBefore() (contents, bool) {
-	if known := r.store.unpacked[r.height%cachedUnpacked].Load(); known != nil && known.height == r.height {
+	if known := r.catalog.unpacked[r.height%cachedUnpacked].Load(); known != nil && known.height == r.height {
 		return known.contents, true
 	}
 	return contents{}, false

@@ -12,14 +12,14 @@ import (
 // MissingCertificates looks at the pruned heights of one segment: the highest up to top that is not known to be
 // whole. It returns those whose certified header is absent, newest first, and the height at which to go on. That is 0
 // at the horizon that Sweep was last given, and where the plain headers end.
-func (s *Store) MissingCertificates(top uint64) (missing []light.Link, next uint64) {
+func (s *sweeper) MissingCertificates(top uint64) (missing []light.Link, next uint64) {
 	heights, top, horizon := s.uncertified(top)
 	if top == 0 {
 		return nil, 0
 	}
 	next = s.newSegment(top).first - 1
 	for at := top; len(heights) > 0; {
-		headers, err := s.Ancestors(at, int(at-next))
+		headers, err := s.ancestry.Ancestors(at, int(at-next))
 		if err != nil || at == top && headers[0].NextProviderHeight < horizon {
 			return missing, 0
 		}
@@ -33,7 +33,7 @@ func (s *Store) MissingCertificates(top uint64) (missing []light.Link, next uint
 	return missing, next
 }
 
-func (s *Store) uncertified(from uint64) (heights []uint64, top, horizon uint64) {
+func (s *sweeper) uncertified(from uint64) (heights []uint64, top, horizon uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for top = min(from, s.floor-1); top > 0; top = s.newSegment(top).first - 1 {
@@ -65,15 +65,15 @@ func (seg *segment) certifies(e *entry) bool {
 
 // suspectPruned notes that a frame of a thin or a pruned segment could not be read. The index is left alone, since
 // it may be dropped, and since the frame's header may be sound and the only copy.
-func (s *Store) suspectPruned(seg *segment, lost frame) {
-	if (seg.thin || seg.last < s.floor) && !seg.isSuspect(lost) {
-		seg.suspects, seg.whole, s.gap = append(seg.suspects, suspect{frame: lost}), false, nil
+func (c *catalog) suspectPruned(seg *segment, lost frame) {
+	if (seg.thin || seg.last < c.floor) && !seg.isSuspect(lost) {
+		seg.suspects, seg.whole, c.gap = append(seg.suspects, suspect{frame: lost}), false, nil
 	}
 }
 
 // KeepCertificates stores the certified headers and sets of some pruned heights of one segment, which the caller
 // has verified. It does not wait for a Sweep, and then reports that it has done nothing.
-func (s *Store) KeepCertificates(records []*Record) (kept bool, err error) {
+func (s *sweeper) KeepCertificates(records []*Record) (kept bool, err error) {
 	if err := s.failure(); err != nil || !s.thinning.TryLock() {
 		return false, err
 	}
@@ -88,7 +88,7 @@ func (s *Store) KeepCertificates(records []*Record) (kept bool, err error) {
 }
 
 // thinAfresh returns the thin segment of a height, listed or not, with earlier failures to read it forgotten.
-func (s *Store) thinAfresh(height uint64) *segment {
+func (s *sweeper) thinAfresh(height uint64) *segment {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	place, listed := searchIn(s.thin, height)

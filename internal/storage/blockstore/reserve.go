@@ -30,7 +30,7 @@ func thinBytes(x *index) int64 {
 
 // reserve makes the reserve at least so large, as far as the disk allows. It does not wait for a Sweep,
 // since the next segment that is sealed asks again.
-func (s *Store) reserve(least int64) error {
+func (s *sweeper) reserve(least int64) error {
 	if !s.thinning.TryLock() {
 		return nil
 	}
@@ -54,7 +54,7 @@ func grow(file disk.File, size, least int64) error {
 	return nil
 }
 
-func (s *Store) withReserve(use func(file disk.File, size int64) error) error {
+func (s *sweeper) withReserve(use func(file disk.File, size int64) error) error {
 	file, err := s.fs.Open(reserveName)
 	if err != nil {
 		return err
@@ -74,7 +74,7 @@ func (s *Store) withReserve(use func(file disk.File, size int64) error) error {
 
 // thinInReserve replaces a segment by its thin form without asking the disk for room. If the reserve is too
 // small it fails, and the segment stays.
-func (s *Store) thinInReserve(seg *segment, thinned []byte) error {
+func (s *sweeper) thinInReserve(seg *segment, thinned []byte) error {
 	thin, reserved := seg.thinForm(), int64(len(thinned))
 	// A crash may have come between the two renames.
 	if !s.holdsFile(thin, thinned) {
@@ -106,7 +106,7 @@ func (s *Store) thinInReserve(seg *segment, thinned []byte) error {
 }
 
 // holdsFile reports whether a thin segment is listed, and has just these bytes.
-func (s *Store) holdsFile(thin *segment, want []byte) bool {
+func (s *sweeper) holdsFile(thin *segment, want []byte) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if _, listed := searchIn(s.thin, thin.first); !listed {

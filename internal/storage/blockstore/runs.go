@@ -54,10 +54,10 @@ func (l *runList) drop(r run) (wasListed bool) {
 	return listed
 }
 
-func (s *Store) addRun(r run) {
-	s.runs.add(r)
-	s.misreadRuns.drop(r)
-	s.gap = nil
+func (a *ancestry) addRun(r run) {
+	a.runs.add(r)
+	a.misreadRuns.drop(r)
+	a.gap = nil
 }
 
 func (l *runList) of(height uint64) (run, bool) {
@@ -108,8 +108,8 @@ func (r run) unpack(file disk.File) ([]chain.Header, error) {
 }
 
 // writeWhole makes a file under a temporary name first, so that it appears whole or not at all.
-func (s *Store) writeWhole(temporary, name string, data []byte) error {
-	file, err := s.fs.Open(temporary)
+func (c *catalog) writeWhole(temporary, name string, data []byte) error {
+	file, err := c.fs.Open(temporary)
 	if err != nil {
 		return err
 	}
@@ -120,58 +120,58 @@ func (s *Store) writeWhole(temporary, name string, data []byte) error {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, s.fs.Remove(temporary))
+		return errors.Join(err, c.fs.Remove(temporary))
 	}
-	return s.fs.Rename(temporary, name)
+	return c.fs.Rename(temporary, name)
 }
 
-func (s *Store) writeRuns(temporary string, runs [][]chain.Header) error {
+func (a *ancestry) writeRuns(temporary string, runs [][]chain.Header) error {
 	for _, headers := range runs {
 		r := run{headers[len(headers)-1].Height, headers[0].Height}
-		if err := s.writeWhole(temporary, r.name(), packRun(headers)); err != nil {
+		if err := a.writeWhole(temporary, r.name(), packRun(headers)); err != nil {
 			return err
 		}
-		s.mutex.Lock()
-		s.addRun(r)
-		s.mutex.Unlock()
+		a.mutex.Lock()
+		a.addRun(r)
+		a.mutex.Unlock()
 	}
 	return nil
 }
 
 // readRun returns the headers from top down to the start of its run. MissingAncestor names a run that has failed. If it
 // is damaged it is deleted, and if the disk failed the read it is tried again.
-func (s *Store) readRun(top uint64) ([]chain.Header, error) {
+func (a *ancestry) readRun(top uint64) ([]chain.Header, error) {
 	var file disk.File
 	err := ErrAbsent
-	s.mutex.Lock()
-	r, found := s.runs.of(top)
+	a.mutex.Lock()
+	r, found := a.runs.of(top)
 	if !found {
-		r, found = s.misreadRuns.of(top)
+		r, found = a.misreadRuns.of(top)
 	}
 	if found {
-		file, err = s.fs.Open(r.name())
+		file, err = a.fs.Open(r.name())
 	}
-	s.mutex.Unlock()
+	a.mutex.Unlock()
 	if err != nil {
 		return nil, fmt.Errorf("header %d: %w", top, err)
 	}
 	headers, failure := r.unpack(file)
 	err = file.Close()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	switch {
 	case failure == nil:
-		if s.misreadRuns.drop(r) {
-			s.addRun(r)
+		if a.misreadRuns.drop(r) {
+			a.addRun(r)
 		}
 		return headers[r.last-top:], err
 	case errors.Is(failure, errDamaged):
-		if s.runs.drop(r) || s.misreadRuns.drop(r) {
-			s.gap, err = nil, s.fs.Remove(r.name())
+		if a.runs.drop(r) || a.misreadRuns.drop(r) {
+			a.gap, err = nil, a.fs.Remove(r.name())
 		}
-	case s.runs.drop(r):
-		s.gap = nil
-		s.misreadRuns.add(r)
+	case a.runs.drop(r):
+		a.gap = nil
+		a.misreadRuns.add(r)
 	}
 	return nil, fmt.Errorf("header %d is %w until it is fetched again: %w", top, ErrAbsent, errors.Join(failure, err))
 }

@@ -55,7 +55,7 @@ func (s *Store) isWhole(first uint64) bool {
 }
 
 func (s *Store) takeFrom(aside disk.Aside, seg *segment) error {
-	worn := &Store{fs: aside, segmentBlocks: s.segmentBlocks, segments: []*segment{seg}, floor: 1}
+	worn := &writer{catalog: &catalog{fs: aside, segmentBlocks: s.segmentBlocks, segments: []*segment{seg}, floor: 1}}
 	var newest *Record
 	for height := max(seg.first, s.floor); height <= seg.last; height++ {
 		if _, err := s.Record(height); !errors.Is(err, ErrAbsent) {

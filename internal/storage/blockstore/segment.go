@@ -16,7 +16,7 @@ import (
 // maxHeight is the highest that a file's name has room for: 30,000 years of blocks.
 const maxHeight = 999_999_000_000
 
-// A segment is the file of the heights from first to last. The store's mutex guards it.
+// A segment is the file of the heights from first to last. The catalog's mutex guards it.
 type segment struct {
 	first, last uint64
 	// sealed says that the file held all its heights when it got its index.
@@ -87,50 +87,13 @@ func parseSegmentName(name string) *segment {
 }
 
 // newSegment returns the segment that a height belongs in.
-func (s *Store) newSegment(height uint64) *segment {
-	first := height - (height-1)%s.segmentBlocks
-	return &segment{first: first, last: first + s.segmentBlocks - 1}
-}
-
-// listFiles learns the segments and the floor from the names in the folder.
-func (s *Store) listFiles() error {
-	names, err := s.fs.List()
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		if floor, ok := parseFloorName(name); ok {
-			s.floor, s.floorName = floor, name
-		}
-		if r, ok := parseRunName(name); ok {
-			s.addRun(r)
-		}
-		seg := cmp.Or(parseSegmentName(name), parseThinName(name))
-		if seg == nil {
-			continue
-		}
-		if fitting := s.newSegment(seg.first); fitting.first != seg.first || fitting.last != seg.last {
-			return fmt.Errorf("%s is not a segment of %d blocks", name, s.segmentBlocks)
-		}
-		if seg.thin {
-			s.addThin(seg)
-			continue
-		}
-		// Restoring a backup over a folder can leave a segment under both names. The sealed one
-		// sorts last, and is whole.
-		if count := len(s.segments); count > 0 && s.segments[count-1].first == seg.first {
-			if err := s.fs.Remove(s.segments[count-1].name()); err != nil {
-				return err
-			}
-			s.segments = s.segments[:count-1]
-		}
-		s.segments = append(s.segments, seg)
-	}
-	return nil
+func (c *catalog) newSegment(height uint64) *segment {
+	first := height - (height-1)%c.segmentBlocks
+	return &segment{first: first, last: first + c.segmentBlocks - 1}
 }
 
 // search returns the place that a height's segment has in the list, or would have.
-func (s *Store) search(height uint64) (place int, found bool) { return searchIn(s.segments, height) }
+func (c *catalog) search(height uint64) (place int, found bool) { return searchIn(c.segments, height) }
 
 func searchIn(segments []*segment, height uint64) (place int, found bool) {
 	place, _ = slices.BinarySearchFunc(segments, height, func(seg *segment, height uint64) int {
@@ -140,21 +103,21 @@ func searchIn(segments []*segment, height uint64) (place int, found bool) {
 }
 
 // segmentFor returns the segment of a height with its index in memory, and lists one if there is none.
-func (s *Store) segmentFor(height uint64) (*segment, error) {
-	place, found := s.search(height)
+func (c *catalog) segmentFor(height uint64) (*segment, error) {
+	place, found := c.search(height)
 	if !found {
-		seg := s.newSegment(height)
-		seg.index = &index{Blocks: make([]entry, s.segmentBlocks)}
-		s.segments = slices.Insert(s.segments, place, seg)
+		seg := c.newSegment(height)
+		seg.index = &index{Blocks: make([]entry, c.segmentBlocks)}
+		c.segments = slices.Insert(c.segments, place, seg)
 	}
-	seg := s.segments[place]
-	_, err := s.indexOf(seg)
+	seg := c.segments[place]
+	_, err := c.indexOf(seg)
 	return seg, err
 }
 
 // withFile is for the writer, and for callers that hold the mutex: nobody else knows the file's name.
-func (s *Store) withFile(seg *segment, use func(disk.File) error) error {
-	file, err := s.fs.Open(seg.name())
+func (c *catalog) withFile(seg *segment, use func(disk.File) error) error {
+	file, err := c.fs.Open(seg.name())
 	if err == nil {
 		err = errors.Join(use(file), file.Close())
 	}
@@ -165,17 +128,17 @@ func (s *Store) withFile(seg *segment, use func(disk.File) error) error {
 }
 
 // indexOf returns a segment's index, from memory, from the end of its file, or else by a scan.
-func (s *Store) indexOf(seg *segment) (*index, error) {
+func (c *catalog) indexOf(seg *segment) (*index, error) {
 	if seg.index == nil {
-		if err := s.withFile(seg, seg.load); err != nil {
+		if err := c.withFile(seg, seg.load); err != nil {
 			return nil, err
 		}
 		if seg.sealed && !seg.index.isComplete() {
-			s.findHole()
+			c.findHole()
 		}
 	}
 	if seg.sealed {
-		s.touch(seg)
+		c.touch(seg)
 	}
 	return seg.index, nil
 }
@@ -230,9 +193,9 @@ func (f badSectorsAsDamage) ReadAt(into []byte, offset int64) (int, error) {
 }
 
 // rereadDamaged has a sealed segment's damage looked at again, since a read that failed once may not fail now.
-func (s *Store) rereadDamaged(seg *segment) {
+func (c *catalog) rereadDamaged(seg *segment) {
 	if seg.sealed && seg.index != nil && !seg.index.isComplete() {
-		seg.index, s.loaded = nil, slices.DeleteFunc(s.loaded, func(other *segment) bool { return other == seg })
+		seg.index, c.loaded = nil, slices.DeleteFunc(c.loaded, func(other *segment) bool { return other == seg })
 	}
 	if seg.index == nil || seg.index.isComplete() {
 		seg.misread.Store(false)
@@ -241,34 +204,34 @@ func (s *Store) rereadDamaged(seg *segment) {
 
 // touch notes the use of a sealed segment's index, and drops the least recently used. One that
 // records damage stays in memory until the repair.
-func (s *Store) touch(seg *segment) {
-	if count := len(s.loaded); count > 0 && s.loaded[count-1] == seg {
+func (c *catalog) touch(seg *segment) {
+	if count := len(c.loaded); count > 0 && c.loaded[count-1] == seg {
 		return
 	}
-	s.loaded = append(slices.DeleteFunc(s.loaded, func(other *segment) bool { return other == seg }), seg)
-	if len(s.loaded) > cachedIndexes {
-		if oldest := s.loaded[0]; oldest.thin || oldest.sealed && oldest.index.isComplete() {
+	c.loaded = append(slices.DeleteFunc(c.loaded, func(other *segment) bool { return other == seg }), seg)
+	if len(c.loaded) > cachedIndexes {
+		if oldest := c.loaded[0]; oldest.thin || oldest.sealed && oldest.index.isComplete() {
 			oldest.index = nil
 		}
-		s.loaded = slices.Delete(s.loaded, 0, 1)
+		c.loaded = slices.Delete(c.loaded, 0, 1)
 	}
 }
 
 // atOrBelow returns the highest block up to height that is there, or height 0.
-func (s *Store) atOrBelow(height uint64) (uint64, entry, error) {
-	place, found := s.search(height)
+func (c *catalog) atOrBelow(height uint64) (uint64, entry, error) {
+	place, found := c.search(height)
 	if found {
 		place++
 	}
-	for _, seg := range slices.Backward(s.segments[:place]) {
-		if seg.last < s.floor {
+	for _, seg := range slices.Backward(c.segments[:place]) {
+		if seg.last < c.floor {
 			break
 		}
-		x, err := s.indexOf(seg)
+		x, err := c.indexOf(seg)
 		if err != nil {
 			return 0, entry{}, err
 		}
-		for at := min(height, seg.last); at >= max(seg.first, s.floor); at-- {
+		for at := min(height, seg.last); at >= max(seg.first, c.floor); at-- {
 			if e := x.Blocks[at-seg.first]; e.Frame.exists() {
 				return at, e, nil
 			}
@@ -278,9 +241,9 @@ func (s *Store) atOrBelow(height uint64) (uint64, entry, error) {
 }
 
 // findHole sets hole. It reads no file.
-func (s *Store) findHole() {
-	height := s.last
-	for _, seg := range slices.Backward(s.segments) {
+func (c *catalog) findHole() {
+	height := c.last
+	for _, seg := range slices.Backward(c.segments) {
 		if height > seg.last {
 			break
 		}
@@ -291,5 +254,5 @@ func (s *Store) findHole() {
 			height = min(height, seg.first-1)
 		}
 	}
-	s.hole = max(height, s.floor-1)
+	c.hole = max(height, c.floor-1)
 }

@@ -19,8 +19,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"harbor/chain"
 	"harbor/internal/storage/disk"
@@ -71,63 +69,25 @@ const (
 	cachedFingerprints = 256
 )
 
-// A Store holds blocks. Writers take turns, and readers do not wait for a block's flush.
+// A Store holds blocks. Writers take turns, and readers do not wait for a block's flush. The Store itself only
+// opens the folder, and each part has one other job. Locks are taken in the order turn, thinning, mutex.
 type Store struct {
-	fs                    disk.FS
-	segmentBlocks         uint64
-	pieceBytes, stageFrom int
-	set                   atomic.Pointer[decodedSet]
-	unpacked              [cachedUnpacked]atomic.Pointer[unpackedBlock]
-	salvage               *disk.Salvage
-	salvaged              []Candidate
-
-	// writer is held by whoever adds to a segment, and guards what follows.
-	writer sync.Mutex
-	buffer []byte
-	lender lender
-	staged staged
-	// drafted is the highest height at which pieces were written.
-	drafted uint64
-	// unsealed is a segment that Save has made whole.
-	unsealed *segment
-
-	// thinning is held by whoever writes thin segments or their reserve.
-	thinning sync.Mutex
-
-	mutex  sync.Mutex
-	failed error
-	// segments has an element for each file, in order of height.
-	segments []*segment
-	// thin is the same for what is left of pruned ones.
-	thin []*segment
-	// loaded lists the sealed segments whose index is in memory, the least recently used first.
-	loaded []*segment
-	last   uint64
-	// lastHash lets Missing name the last block, which has no successor to vouch for it.
-	lastHash chain.Hash
-	// floor is the lowest height that is not pruned, and floorName the file that says so, if any.
-	floor     uint64
-	floorName string
-	// horizon is the newest that Sweep was given.
-	horizon uint64
-	// hole is the highest height up to last that is not held, or floor−1.
-	hole uint64
-	// runs lists the files of kept headers, but for those whose last read the disk failed.
-	runs, misreadRuns runList
-	// gap is what MissingAncestor found, until that may have changed.
-	gap          *gap
-	records      [cachedRecords]*Record
-	fingerprints [cachedFingerprints]blockFingerprints
-	closed       bool
+	*catalog
+	finder
+	ancestry
+	sweeper
+	writer
+	salvage  *disk.Salvage
+	salvaged []Candidate
 }
 
 // Open opens the store in a folder, whose other files it leaves alone. It settles and reads the
 // segments that are not sealed, so that what it then says of them is both durable and intact.
 func Open(fs disk.FS, options Options) (*Store, error) {
-	s := &Store{
-		fs: fs, segmentBlocks: cmp.Or(options.SegmentBlocks, defaultSegmentBlocks), floor: 1, salvage: options.Salvage,
-		pieceBytes: cmp.Or(options.PieceBytes, defaultPieceBytes), stageFrom: cmp.Or(options.StageFrom, defaultStageFrom),
-	}
+	c := &catalog{fs: fs, segmentBlocks: cmp.Or(options.SegmentBlocks, defaultSegmentBlocks), floor: 1}
+	s := &Store{catalog: c, finder: finder{catalog: c}, ancestry: ancestry{catalog: c}, salvage: options.Salvage}
+	s.sweeper = sweeper{catalog: c, ancestry: &s.ancestry}
+	s.writer = writer{catalog: c, reserve: s.sweeper.reserve, pieceBytes: cmp.Or(options.PieceBytes, defaultPieceBytes), stageFrom: cmp.Or(options.StageFrom, defaultStageFrom)}
 	err := s.recover(options.Unprune)
 	if err == nil {
 		err = s.takeBack()
@@ -146,6 +106,43 @@ func (s *Store) recover(unprune bool) error {
 		return s.recoverWithoutFloor()
 	}
 	return s.recoverSegments()
+}
+
+// listFiles learns the segments and the floor from the names in the folder.
+func (s *Store) listFiles() error {
+	names, err := s.fs.List()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if floor, ok := parseFloorName(name); ok {
+			s.floor, s.floorName = floor, name
+		}
+		if r, ok := parseRunName(name); ok {
+			s.addRun(r)
+		}
+		seg := cmp.Or(parseSegmentName(name), parseThinName(name))
+		if seg == nil {
+			continue
+		}
+		if fitting := s.newSegment(seg.first); fitting.first != seg.first || fitting.last != seg.last {
+			return fmt.Errorf("%s is not a segment of %d blocks", name, s.segmentBlocks)
+		}
+		if seg.thin {
+			s.addThin(seg)
+			continue
+		}
+		// Restoring a backup over a folder can leave a segment under both names. The sealed one
+		// sorts last, and is whole.
+		if count := len(s.segments); count > 0 && s.segments[count-1].first == seg.first {
+			if err := s.fs.Remove(s.segments[count-1].name()); err != nil {
+				return err
+			}
+			s.segments = s.segments[:count-1]
+		}
+		s.segments = append(s.segments, seg)
+	}
+	return nil
 }
 
 func (s *Store) recoverSegments() error {
@@ -174,24 +171,6 @@ func (s *Store) recoverWithoutFloor() error {
 	return s.recoverSegments()
 }
 
-// findLast takes the highest block whose header is intact. The loop ends since a read that fails
-// forgets its block.
-func (s *Store) findLast() (err error) {
-	defer s.findHole()
-	for {
-		if s.last, _, err = s.atOrBelow(maxHeight); err != nil || s.last == 0 {
-			return err
-		}
-		last, err := s.Header(s.last)
-		if err == nil {
-			s.lastHash = last.Header.Hash()
-		}
-		if !errors.Is(err, ErrAbsent) {
-			return err
-		}
-	}
-}
-
 func (s *Store) recoverSegment(seg *segment) error {
 	if err := s.withFile(seg, disk.Settle); err != nil {
 		return err
@@ -209,52 +188,5 @@ func (s *Store) recoverSegment(seg *segment) error {
 	if err := s.seal(seg); !disk.IsFull(err) {
 		return err
 	}
-	return nil
-}
-
-// Last returns the highest height that has been stored, or 0.
-func (s *Store) Last() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.last
-}
-
-// First returns the start of the unbroken run of blocks that ends at Last, or 0 for an empty store.
-// It is Last+1 while the last block itself awaits repair.
-func (s *Store) First() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.last == 0 {
-		return 0
-	}
-	return s.hole + 1
-}
-
-// Missing returns the highest height up to Last that is absent or damaged but not pruned, and the
-// hash that its block must have.
-func (s *Store) Missing() (height uint64, hash chain.Hash, ok bool) {
-	// Reading the successor may reveal more damage. The hole then moves up, but not past Last.
-	for tried := uint64(0); ; tried = height {
-		s.mutex.Lock()
-		height, hash = s.hole, s.lastHash
-		isPruned, isLast := height < s.floor, height == s.last
-		s.mutex.Unlock()
-		switch {
-		case isPruned || height == tried:
-			return 0, chain.Hash{}, false
-		case isLast:
-			return height, hash, true
-		}
-		if successor, err := s.Header(height + 1); err == nil {
-			return height, successor.Header.Parent, true
-		}
-	}
-}
-
-// Close ends the store. Blocks that Fill stored may be lost in a later crash, and are then Missing again.
-func (s *Store) Close() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.closed, s.failed = true, ErrClosed
 	return nil
 }

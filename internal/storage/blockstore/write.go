@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"harbor/internal/storage/disk"
 )
@@ -12,106 +13,113 @@ import (
 // maxKeptBuffer is the largest write buffer that is kept for the next block.
 const maxKeptBuffer = 2 << 20
 
+// A writer adds to the segments, and moves the floor.
+type writer struct {
+	*catalog
+	pieceBytes, stageFrom int
+	reserve               func(least int64) error
+
+	// turn is held throughout a write, and guards what follows.
+	turn   sync.Mutex
+	buffer []byte
+	lender lender
+	staged staged
+	// drafted is the highest height at which pieces were written.
+	drafted uint64
+	// unsealed is a segment that Save has made whole.
+	unsealed *segment
+	// floorName is the file that gives the floor, if any.
+	floorName string
+}
+
 // Append stores a final block, durably and with one flush. The height is normally above Last, by
 // any distance. One up to Last is stored as by Fill, but flushed, so that a node whose replay ended
 // at a damaged block can go on from there.
-func (s *Store) Append(record *Record) error {
-	if err := s.Save(record, nil); err != nil {
+func (w *writer) Append(record *Record) error {
+	if err := w.Save(record, nil); err != nil {
 		return err
 	}
-	return s.sealWhole()
+	return w.sealWhole()
 }
 
 // Save is Append for a block that others wait for. It takes the block's finished draft, if there is one,
 // and leaves to Tidy whatever is not needed to make the block durable.
-func (s *Store) Save(record *Record, draft *Draft) error {
-	return s.store(record, draft, disk.File.Sync)
+func (w *writer) Save(record *Record, draft *Draft) error {
+	return w.store(record, draft, disk.File.Sync)
 }
 
 // EndsSegment reports whether Tidy has work after the Save of a height.
-func (s *Store) EndsSegment(height uint64) bool { return height%s.segmentBlocks == 0 }
+func (w *writer) EndsSegment(height uint64) bool { return height%w.segmentBlocks == 0 }
 
 // Tidy seals a segment that Save has made whole, and makes the file of the next block. Each changes the
 // folder, and so costs further flushes.
-func (s *Store) Tidy() error {
-	s.writer.Lock()
-	defer s.writer.Unlock()
-	if err := s.sealUnsealed(); err != nil {
+func (w *writer) Tidy() error {
+	w.turn.Lock()
+	defer w.turn.Unlock()
+	if err := w.sealUnsealed(); err != nil {
 		return err
 	}
-	_, err := s.writeNext(s.Last()+1, noFlush, func(*batch, lender) {})
+	_, err := w.writeNext(w.Last()+1, noFlush, func(*batch, lender) {})
 	return err
 }
 
 func noFlush(disk.File) error { return nil }
 
-func (s *Store) sealWhole() error {
-	s.writer.Lock()
-	defer s.writer.Unlock()
-	return s.sealUnsealed()
+func (w *writer) sealWhole() error {
+	w.turn.Lock()
+	defer w.turn.Unlock()
+	return w.sealUnsealed()
 }
 
-func (s *Store) sealUnsealed() error {
-	seg := s.unsealed
-	if err := s.failure(); err != nil || seg == nil {
+func (w *writer) sealUnsealed() error {
+	seg := w.unsealed
+	if err := w.failure(); err != nil || seg == nil {
 		return err
 	}
-	s.unsealed = nil
-	s.mutex.Lock()
+	w.unsealed = nil
+	w.mutex.Lock()
 	// A read may have found damage since.
 	isDue := seg.index.isComplete()
-	s.mutex.Unlock()
+	w.mutex.Unlock()
 	if !isDue {
 		return nil
 	}
-	return s.stopOn(s.seal(seg))
+	return w.stopOn(w.seal(seg))
 }
 
 // Fill stores a block up to Last that the caller has verified, if it is neither held nor pruned. It
 // flushes only when a segment becomes whole; what a crash loses is Missing again.
-func (s *Store) Fill(record *Record) error {
-	if last := s.Last(); record.Header.Height > last {
+func (w *writer) Fill(record *Record) error {
+	if last := w.Last(); record.Header.Height > last {
 		return fmt.Errorf("block %d fills no gap: the store ends at %d", record.Header.Height, last)
 	}
-	if err := s.store(record, nil, noFlush); err != nil {
+	if err := w.store(record, nil, noFlush); err != nil {
 		return err
 	}
-	return s.sealWhole()
+	return w.sealWhole()
 }
 
-func (s *Store) store(record *Record, draft *Draft, flush func(disk.File) error) error {
-	s.writer.Lock()
-	defer s.writer.Unlock()
-	if err := s.sealUnsealed(); err != nil {
+func (w *writer) store(record *Record, draft *Draft, flush func(disk.File) error) error {
+	w.turn.Lock()
+	defer w.turn.Unlock()
+	if err := w.sealUnsealed(); err != nil {
 		return err
 	}
 	if err := record.check(); err != nil {
 		return err
 	}
 	height := record.Header.Height
-	held, err := s.Header(height)
+	held, err := w.Header(height)
 	switch {
 	case err == nil && held.Header != record.Header:
 		return fmt.Errorf("the block store already holds another block at height %d", height)
 	case err != nil && !errors.Is(err, ErrAbsent):
 		return err
-	case height < s.floor:
+	case height < w.floor:
 		return nil
 	}
-	return s.stopOn(s.write(record, draft, flush))
+	return w.stopOn(w.write(record, draft, flush))
 }
-
-// stopOn makes a failure final: after it nobody knows what the disk holds, until Open reads it.
-func (s *Store) stopOn(err error) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err != nil {
-		s.failed = fmt.Errorf("cannot write to the block store: %w; free some space or repair the disk, then start again", err)
-	}
-	return s.failed
-}
-
-func (s *Store) failure() error { return s.stopOn(nil) }
 
 // A plan says what a segment lacks of a record, and where that goes.
 type plan struct {
@@ -124,49 +132,49 @@ type plan struct {
 	held staged
 }
 
-func (s *Store) write(record *Record, draft *Draft, flush func(disk.File) error) error {
-	p, err := s.plan(record)
+func (w *writer) write(record *Record, draft *Draft, flush func(disk.File) error) error {
+	p, err := w.plan(record)
 	if err != nil {
 		return err
 	}
-	height, b := record.Header.Height, batch{offset: p.offset, bytes: s.buffer[:0]}
+	height, b := record.Header.Height, batch{offset: p.offset, bytes: w.buffer[:0]}
 	var block, set frame
 	if p.lacksSet {
 		// The base is read back each time, so that nothing new rests on damaged bytes.
-		base, _ := s.baseOf(p.segment, p.newestSet)
+		base, _ := w.baseOf(p.segment, p.newestSet)
 		set = b.addSet(record.Signers, base)
 	}
 	if p.lacksBlock {
-		block = b.addBlock(record, draft, p.held, s.lenderTo(p.segment, height))
-		s.lender = lender{height, block.part(partHeader), record.Certificate.Signatures}
+		block = b.addBlock(record, draft, p.held, w.lenderTo(p.segment, height))
+		w.lender = lender{height, block.part(partHeader), record.Certificate.Signatures}
 	}
 	if len(b.bytes) == 0 {
 		// The block is held, but perhaps from a Fill that has not been flushed.
-		return s.withFile(p.segment, flush)
+		return w.withFile(p.segment, flush)
 	}
-	if err := s.writeBatch(p.segment, &b, flush); err != nil {
+	if err := w.writeBatch(p.segment, &b, flush); err != nil {
 		return err
 	}
-	if complete := s.publish(p.segment, record, block, set, b.end()); complete {
-		s.unsealed = p.segment
+	if complete := w.publish(p.segment, record, block, set, b.end()); complete {
+		w.unsealed = p.segment
 	}
 	return nil
 }
 
 // lenderTo returns the parent of a height, if that was the last block written and is in the same file.
-func (s *Store) lenderTo(seg *segment, height uint64) lender {
-	if s.lender.height != height-1 || height == seg.first {
+func (w *writer) lenderTo(seg *segment, height uint64) lender {
+	if w.lender.height != height-1 || height == seg.first {
 		return lender{}
 	}
-	return s.lender
+	return w.lender
 }
 
 // plan makes the record's segment if there is none, and unseals it if it is to be repaired.
-func (s *Store) plan(record *Record) (plan, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (w *writer) plan(record *Record) (plan, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	height := record.Header.Height
-	seg, err := s.segmentToWrite(height)
+	seg, err := w.segmentToWrite(height)
 	if err != nil {
 		return plan{}, err
 	}
@@ -177,12 +185,12 @@ func (s *Store) plan(record *Record) (plan, error) {
 		lacksBlock: !x.Blocks[height-seg.first].Frame.exists(), lacksSet: !x.Sets[set].Frame.exists(),
 	}
 	// A block that is stored again was lost, and its candidate may be why.
-	if height > s.last {
-		p.held = s.staged
+	if height > w.last {
+		p.held = w.staged
 	}
 	// Whatever cost an old block may have hit its set too, which no read need have noticed.
-	if stored := x.Sets[set].Frame; p.lacksBlock && !p.lacksSet && height <= s.last {
-		if _, intact := s.baseOf(seg, stored); !intact {
+	if stored := x.Sets[set].Frame; p.lacksBlock && !p.lacksSet && height <= w.last {
+		if _, intact := w.baseOf(seg, stored); !intact {
 			p.lacksSet, seg.suspects = true, append(seg.suspects, suspect{kindSet, stored})
 		}
 	}
@@ -190,32 +198,32 @@ func (s *Store) plan(record *Record) (plan, error) {
 		p.newestSet = slices.MaxFunc(x.Sets, func(a, b storedSet) int { return cmp.Compare(a.Frame.Offset, b.Frame.Offset) }).Frame
 	}
 	if seg.sealed && (p.lacksBlock || p.lacksSet) {
-		return p, s.rename(seg, false)
+		return p, w.rename(seg, false)
 	}
 	return p, nil
 }
 
 // baseOf returns the base of a stored set, if both are intact.
-func (s *Store) baseOf(seg *segment, set frame) (base baseSet, intact bool) {
-	intact = set.exists() && s.withFile(seg, func(file disk.File) (err error) {
+func (w *writer) baseOf(seg *segment, set frame) (base baseSet, intact bool) {
+	intact = set.exists() && w.withFile(seg, func(file disk.File) (err error) {
 		base, _, err = readBase(file, set)
 		return err
 	}) == nil
 	return base, intact
 }
 
-func (s *Store) writeBatch(seg *segment, b *batch, flush func(disk.File) error) error {
+func (w *writer) writeBatch(seg *segment, b *batch, flush func(disk.File) error) error {
 	if cap(b.bytes) <= maxKeptBuffer {
-		s.buffer = b.bytes
+		w.buffer = b.bytes
 	}
 	if len(b.bytes) > maxFrameBytes {
 		return fmt.Errorf("a block of %d bytes is over the limit of %d", len(b.bytes), maxFrameBytes)
 	}
-	s.mutex.Lock()
+	w.mutex.Lock()
 	suspects := seg.suspects
 	seg.suspects = nil
-	s.mutex.Unlock()
-	return s.withFile(seg, func(file disk.File) error {
+	w.mutex.Unlock()
+	return w.withFile(seg, func(file disk.File) error {
 		// The damage may have taken both heads of a frame, and a scan must get past it to the new ones.
 		// A bad sector takes no such write, and no scan gets past it anyway.
 		for _, old := range suspects {
@@ -234,9 +242,9 @@ func (s *Store) writeBatch(seg *segment, b *batch, flush func(disk.File) error) 
 }
 
 // publish shows readers the frames that were written, and reports whether the segment is whole.
-func (s *Store) publish(seg *segment, record *Record, block, set frame, end uint64) (complete bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (w *writer) publish(seg *segment, record *Record, block, set frame, end uint64) (complete bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	x, height := seg.index, record.Header.Height
 	number := x.setNumber(record.Header.Signers)
 	if x.End = end; set.exists() {
@@ -245,43 +253,43 @@ func (s *Store) publish(seg *segment, record *Record, block, set frame, end uint
 	if block.exists() {
 		x.Blocks[height-seg.first] = entry{Frame: block, Time: record.Header.Time, Set: number}
 	}
-	follows := height == s.last+1
-	if height > s.last {
-		s.last, s.lastHash, s.records[height%cachedRecords] = height, record.Header.Hash(), record
+	follows := height == w.last+1
+	if height > w.last {
+		w.last, w.lastHash, w.records[height%cachedRecords] = height, record.Header.Hash(), record
 	}
 	// The next block with a known set, which is the usual case, neither opens nor closes a gap.
 	if !follows || set.exists() {
-		s.findHole()
+		w.findHole()
 	}
 	return x.isComplete()
 }
 
 // seal ends a whole segment's file with its index.
-func (s *Store) seal(seg *segment) error {
-	s.mutex.Lock()
-	b := batch{offset: seg.index.End, bytes: s.buffer[:0]}
+func (w *writer) seal(seg *segment) error {
+	w.mutex.Lock()
+	b := batch{offset: seg.index.End, bytes: w.buffer[:0]}
 	b.addIndex(seg.index)
 	thin := thinBytes(seg.index)
-	s.mutex.Unlock()
-	if err := s.writeBatch(seg, &b, disk.File.Sync); err != nil {
+	w.mutex.Unlock()
+	if err := w.writeBatch(seg, &b, disk.File.Sync); err != nil {
 		return err
 	}
 	// This gives back the room that was reserved for further blocks.
-	if err := s.withFile(seg, func(file disk.File) error { return file.Truncate(int64(b.end())) }); err != nil {
+	if err := w.withFile(seg, func(file disk.File) error { return file.Truncate(int64(b.end())) }); err != nil {
 		return err
 	}
-	if err := s.reserve(thin); err != nil {
+	if err := w.reserve(thin); err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	defer s.touch(seg)
-	return s.rename(seg, true)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	defer w.touch(seg)
+	return w.rename(seg, true)
 }
 
 // rename runs under the mutex, so that no reader opens the old name, which would create it.
-func (s *Store) rename(seg *segment, sealed bool) error {
-	err := s.fs.Rename(seg.name(), segmentName(seg.first, seg.last, sealed))
+func (c *catalog) rename(seg *segment, sealed bool) error {
+	err := c.fs.Rename(seg.name(), segmentName(seg.first, seg.last, sealed))
 	if err == nil {
 		seg.sealed = sealed
 	}
