@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"sync"
 )
 
 // A Certificate is a quorum's signatures on one statement.
@@ -62,6 +63,22 @@ func (c *Certificate) Verify(domain Domain, set *Set) error {
 
 // VerifyExcept is Verify, but takes on trust each vote that the caller has checked before.
 func (c *Certificate) VerifyExcept(domain Domain, set *Set, checked func(*Vote) bool) error {
+	var batch CertificateBatch
+	return cmp.Or(batch.add(c, domain, set, checked), batch.Verify())
+}
+
+// A CertificateBatch checks the signatures of several certificates in one equation, where each key has only one term.
+type CertificateBatch struct{ unchecked *[]Signed }
+
+// signedLists spares each certificate up to 32 KB of garbage.
+var signedLists = sync.Pool{New: func() any { return new([]Signed) }}
+
+// Add checks that a certificate's signers are a quorum of set. It proves nothing until Verify has succeeded.
+func (b *CertificateBatch) Add(c *Certificate, domain Domain, set *Set) error {
+	return b.add(c, domain, set, func(*Vote) bool { return false })
+}
+
+func (b *CertificateBatch) add(c *Certificate, domain Domain, set *Set, checked func(*Vote) bool) error {
 	count := 0
 	for _, eight := range c.Signers {
 		count += bits.OnesCount8(eight)
@@ -72,7 +89,10 @@ func (c *Certificate) VerifyExcept(domain Domain, set *Set, checked func(*Vote) 
 	var power uint64
 	var vote Vote
 	digest := c.Digest(domain)
-	unchecked := make([]Signed, 0, count)
+	if b.unchecked == nil {
+		b.unchecked = signedLists.Get().(*[]Signed)
+	}
+	unchecked := *b.unchecked
 	for vote = range c.Votes() {
 		if int(vote.Signer) >= set.Len() {
 			return fmt.Errorf("the certificate names validator %d of a set of %d", vote.Signer, set.Len())
@@ -86,7 +106,19 @@ func (c *Certificate) VerifyExcept(domain Domain, set *Set, checked func(*Vote) 
 	if !set.IsQuorum(power) {
 		return fmt.Errorf("the certificate holds power %d of %d, which is no quorum", power, set.power)
 	}
-	if len(VerifyVotes(unchecked)) > 0 {
+	*b.unchecked = unchecked
+	return nil
+}
+
+// Verify checks every signature of the certificates that Add has accepted, and empties the batch.
+func (b *CertificateBatch) Verify() error {
+	list := b.unchecked
+	if list == nil {
+		return nil
+	}
+	bad := VerifyVotes(*list)
+	*list, b.unchecked = (*list)[:0], nil
+	if signedLists.Put(list); len(bad) > 0 {
 		return errors.New("the certificate holds a bad signature")
 	}
 	return nil

@@ -46,6 +46,8 @@ type recordFile struct {
 	file  disk.File
 	last  record
 	trust trust
+	// encoded is reused for each write.
+	encoded []byte
 }
 
 func blank() *state {
@@ -128,7 +130,7 @@ func readTrust(file disk.File) trust {
 // store makes a state durable.
 func (f *recordFile) store(s *state) error {
 	if f.file != nil && f.trust.standsFor(s.trust) {
-		if bytes.Equal(codec.Encode(&f.last.Status), codec.Encode(&s.Status)) {
+		if f.holds(&s.Status) {
 			return nil
 		}
 		if f.last.Origin.allowsWriteAt(f.now()) {
@@ -146,6 +148,13 @@ func (f *recordFile) store(s *state) error {
 		f.last = held
 	}
 	return err
+}
+
+// holds encodes the two only if they could be the same. Nearly every request adds a vote or moves the position.
+func (f *recordFile) holds(s *Status) bool {
+	last := &f.last.Status
+	return last.Position == s.Position && len(last.Statements) == len(s.Statements) && len(last.Early) == len(s.Early) &&
+		bytes.Equal(codec.Encode(last), codec.Encode(s))
 }
 
 // reuse stores a state in the old file, whose newest record is held, since a new one that does not fit must not stop a
@@ -186,7 +195,8 @@ func (f *recordFile) overwrite(s *state) error {
 }
 
 func (f *recordFile) flushLast() error {
-	if err := recordPlaces[f.last.Number%2].write(f.file, codec.Encode(&f.last)); err != nil {
+	f.encoded = codec.Append(f.encoded[:0], &f.last)
+	if err := recordPlaces[f.last.Number%2].write(f.file, f.encoded); err != nil {
 		return err
 	}
 	return f.file.Sync()

@@ -16,6 +16,8 @@ type change struct {
 	state
 	signer *Signer
 	proof  *Proof
+	// reliedOn is checked once the rule has ended, and before anything is stored.
+	reliedOn chain.CertificateBatch
 }
 
 func (c *change) vote(statements []chain.Statement) error {

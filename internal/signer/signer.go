@@ -14,6 +14,7 @@
 //	    may not be the newest. The signer then says that R4 applies.
 //
 // Early votes make a calm block cost one check of a certificate: the lock, which also proves that the height before is over.
+// A lock that is bound to its parent needs that block's certificate too, and the two share one batch.
 package signer
 
 import (
@@ -187,8 +188,12 @@ func (s *Signer) change(proof *Proof, apply func(*change) error) (*Reply, error)
 		return nil, s.failed
 	}
 	c := &change{state: *s.stored.Load(), signer: s, proof: proof}
-	if err := apply(c); err != nil {
-		return nil, err
+	refusal := apply(c)
+	if err := c.reliedOn.Verify(); err != nil { // S4
+		return nil, refuse(Malformed, "%v", err)
+	}
+	if refusal != nil {
+		return nil, refusal
 	}
 	next := c.state
 	if s.failed = s.file.store(&next); s.failed != nil {

@@ -75,7 +75,7 @@ func (c *change) verify(certificate *chain.Certificate) error {
 			return err
 		}
 	}
-	return c.checkSignatures(certificate, c.trust.set)
+	return c.relyOn(certificate, c.trust.set)
 }
 
 // checkBinding comes first, since a bound certificate may rest on a parent that never becomes final, and then proves nothing.
@@ -140,11 +140,12 @@ func (c *change) vouch(header *chain.Header, certificate *chain.Certificate) (*c
 	if !isBelieved && !c.signer.isLiable(header.ProviderHeight, signers) {
 		return nil, refuse(Unproven, "too few of the validators that it trusts have signed block %d", header.Height)
 	}
-	return signers, c.checkSignatures(certificate, signers)
+	return signers, c.relyOn(certificate, signers)
 }
 
-func (c *change) checkSignatures(certificate *chain.Certificate, set *chain.Set) error {
-	if err := certificate.Verify(certificate.DomainOn(c.signer.config.Genesis.Domain, c.proof.Binding), set); err != nil {
+// relyOn makes the whole change depend on a certificate's signatures.
+func (c *change) relyOn(certificate *chain.Certificate, set *chain.Set) error {
+	if err := c.reliedOn.Add(certificate, certificate.DomainOn(c.signer.config.Genesis.Domain, c.proof.Binding), set); err != nil {
 		return refuse(Malformed, "%v", err)
 	}
 	return nil
