@@ -94,7 +94,7 @@ func (s *socket) Read(into []byte) (int, error) {
 }
 
 func (s *socket) readFrom(fd uintptr) (done bool) {
-	s.reading.count, s.reading.err = readNow(fd, s.reading.into)
+	s.reading.count, s.reading.err = sockopt.ReadNow(fd, s.reading.into)
 	return !errors.Is(s.reading.err, syscall.EAGAIN)
 }
 
@@ -134,7 +134,7 @@ func (s *socket) flushTo(fd uintptr) (done bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(s.unsent) > 0 {
-		count, err := writeNow(fd, s.unsent)
+		count, err := sockopt.WriteNow(fd, s.unsent)
 		if errors.Is(err, syscall.EAGAIN) {
 			return !s.flushing.wait
 		}

@@ -10,26 +10,6 @@ import (
 	"harbor/internal/sockopt"
 )
 
-// These calls never sleep, since the socket does not block. They are made without telling the Go
-// scheduler, which would wake its monitor thread for each burst of them, and start more threads
-// whenever one runs long.
-
-func readNow(fd uintptr, into []byte) (int, error) { return transfer(syscall.SYS_READ, fd, into) }
-
-func writeNow(fd uintptr, from []byte) (int, error) { return transfer(syscall.SYS_WRITE, fd, from) }
-
-func transfer(call, fd uintptr, data []byte) (int, error) {
-	for {
-		count, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
-		if errno == 0 {
-			return int(count), nil
-		}
-		if errno != syscall.EINTR {
-			return 0, errno
-		}
-	}
-}
-
 // isUnacknowledged reports whether TCP is trying again, and has heard nothing for a span. TCP_USER_TIMEOUT
 // would say the same of a peer that answers every probe and only does not read, which is how a link is paused.
 func isUnacknowledged(raw syscall.RawConn, span time.Duration) bool {
@@ -60,9 +40,12 @@ func isStalled(raw syscall.RawConn) bool {
 	return info.Unacked > 0 && time.Duration(info.Last_data_sent)*time.Millisecond >= time.Duration(info.Rtt)*time.Microsecond+AckDelay
 }
 
+// tcpInfo does not tell the Go scheduler, for the reason that sockopt.ReadNow has.
 func tcpInfo(raw syscall.RawConn) (info *unix.TCPInfo) {
 	_ = raw.Control(func(fd uintptr) { // It fails only if the socket is closed, which its reader sees.
-		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		got, size := new(unix.TCPInfo), uint32(unix.SizeofTCPInfo)
+		_, _, errno := syscall.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(got)), uintptr(unsafe.Pointer(&size)), 0)
+		if errno == 0 {
 			info = got
 		}
 	})

@@ -49,6 +49,7 @@ type framer struct {
 }
 
 func newFramer(conn io.ReadWriter) *framer {
+	conn = directly(conn)
 	// A vote with the certificates of 150 validators takes one read.
 	return &framer{conn: conn, reader: bufio.NewReaderSize(conn, 16<<10)}
 }
