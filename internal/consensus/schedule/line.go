@@ -51,8 +51,11 @@ func (l *Line) ends() ends {
 // lengthsIn returns how long the stretch of each seat of a set is. A newcomer has none.
 func (l *Line) lengthsIn(set *chain.Set) []uint64 {
 	lengths := make([]uint64, set.Len())
-	for _, stretch := range l.Stretches {
-		if seat, seated := set.ByName(stretch.Name); seated {
+	for place, stretch := range l.Stretches {
+		// Unless a validator has come or gone since the draw, places are seats.
+		if place < set.Len() && set.Members()[place].Name == stretch.Name {
+			lengths[place] = stretch.Power
+		} else if seat, seated := set.ByName(stretch.Name); seated {
 			lengths[seat] = stretch.Power
 		}
 	}

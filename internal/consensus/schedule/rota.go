@@ -223,9 +223,10 @@ func (r *Rota) Schedule(height uint64, ahead int, set *chain.Set) *Schedule {
 	if seat, seated := set.ByName(r.Coming[ahead]); seated {
 		s.chosen, lengths[seat] = append(s.chosen, seat), 0
 	}
-	for left := endsOf(lengths); len(s.chosen) < carefulRounds && left.length() > 0; left = endsOf(lengths) {
+	for left := endsOf(lengths); len(s.chosen) < carefulRounds && left.length() > 0; {
 		seat := left.at(s.point(uint32(len(s.chosen))))
-		s.chosen, lengths[seat] = append(s.chosen, seat), 0
+		s.chosen = append(s.chosen, seat)
+		left.drop(seat)
 	}
 	return s
 }

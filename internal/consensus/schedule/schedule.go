@@ -44,6 +44,17 @@ func endsOf(lengths []uint64) ends {
 
 func (e ends) length() uint64 { return e[len(e)-1] }
 
+// drop gives a stretch the length 0.
+func (e ends) drop(index int) {
+	length := e[index]
+	if index > 0 {
+		length -= e[index-1]
+	}
+	for i := index; i < len(e); i++ {
+		e[i] -= length
+	}
+}
+
 // at returns the stretch that holds a point, which is a fraction of the line in 64 bits.
 func (e ends) at(point uint64) int {
 	offset, _ := bits.Mul64(point, e.length())

@@ -53,7 +53,8 @@ func (s Survey) Judge(allowance time.Duration) Verdict {
 
 // agreed returns the widest gap, in either direction, that witnesses with more than some power are sure of.
 func (s Survey) agreed(over uint64, sureOf func(Witness) time.Duration) time.Duration {
-	witnesses := slices.SortedFunc(slices.Values(s.Witnesses), func(a, b Witness) int { return cmp.Compare(sureOf(a), sureOf(b)) })
+	witnesses := slices.Clone(s.Witnesses)
+	slices.SortFunc(witnesses, func(a, b Witness) int { return cmp.Compare(sureOf(a), sureOf(b)) })
 	reached := func() time.Duration {
 		var power uint64
 		for _, w := range witnesses {

@@ -152,13 +152,15 @@ func (v *Verifier) attendance(attendance *chain.Certificate, parent Parent) erro
 		return nil
 	}
 	signers := parent.Head.FullSigners()
-	known := make([]chain.Vote, signers.Len())
-	if parent.Commit != nil {
-		for vote := range parent.Commit.Votes() {
-			known[vote.Signer] = vote
+	var known [chain.MaxValidators]*chain.Signature
+	if commit := parent.Commit; commit != nil && commit.Statement == attendance.Statement {
+		next := 0
+		for vote := range commit.Votes() {
+			known[vote.Signer] = &commit.Signatures[next]
+			next++
 		}
 	}
 	return v.Certificate(attendance, signers, chain.Hash{}, func(vote *chain.Vote) bool {
-		return vote.Kind == chain.KindCommit && known[vote.Signer] == *vote
+		return vote.Kind == chain.KindCommit && known[vote.Signer] != nil && *known[vote.Signer] == vote.Signature
 	})
 }
