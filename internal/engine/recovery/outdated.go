@@ -10,6 +10,7 @@ import (
 
 // FindsOutdated applies R9 to the parent of h, and reports whether that has put the node under R4. Its peers must then be told, and asked again.
 func (r *Recovery) FindsOutdated(h *height.Height) bool {
+	defer r.findOutdatedPeers(h)
 	vote, found := r.forgottenVote(h)
 	if !found {
 		return false
@@ -43,6 +44,24 @@ func (r *Recovery) forgottenVote(h *height.Height) (_ chain.Vote, found bool) {
 		}
 	}
 	return chain.Vote{}, false
+}
+
+// findOutdatedPeers has a node that has lost its data judge answers by the blocks that it fetches, as another does by those that
+// it started with. A peer with as old a disk may be slower to find its own vote. To forget an answer is always safe.
+func (r *Recovery) findOutdatedPeers(h *height.Height) {
+	commit := h.ParentCommit
+	if commit == nil || !r.Seat.Restart.HasLostData() || h.Parent.Time.Add(h.Parent.Settings.ClockAllowance) >= r.startTime {
+		return
+	}
+	for seat, member := range h.Parent.Signers.Members() {
+		if !commit.Has(seat) || slices.Contains(r.Seat.Keys, member.Key) {
+			continue
+		}
+		r.votedAt[member.Key] = max(r.votedAt[member.Key], commit.Height)
+		if answer, found := r.Seat.Restart.AnswerOf(member.Key); found && !answer.Lost && r.hasForgotten(answer.Position, member.Key) {
+			r.Seat.Restart.Forget(member.Key)
+		}
+	}
 }
 
 // dropAnswers forgets what a peer said before it knew of its loss.

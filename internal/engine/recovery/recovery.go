@@ -34,7 +34,7 @@ type Recovery struct {
 	startTime chain.Time
 	// accountedFor is the newest block that the node started with, or got under R4. Its votes up to there show nothing new.
 	accountedFor uint64
-	// votedAt holds, for each key, the newest of its votes that the node started with.
+	// votedAt holds, for each key, the newest of its votes that the node started with, or that it had lost and has fetched.
 	votedAt map[chain.PublicKey]uint64
 	// toldLoss means that some peers take this node to have lost its data.
 	toldLoss bool

@@ -90,36 +90,50 @@ func TestOldDisksThatFindTheirLaterVotesWaitForTheValidatorThatHasTheBlocks(t *t
 	t.Parallel()
 	for validators, stale := range map[int]int{4: 2, 7: 4} {
 		t.Run(fmt.Sprint(stale, " of ", validators), func(t *testing.T) {
-			s := newScript(t, calmPlan(validators, 0))
-			c := s.provider()
-			keeper, old, laggards := c.nodes[0], c.nodes[1:1+stale], c.nodes[1+stale:]
-			images := backUp(old)
-			s.grow(c, 10)
-			for _, n := range laggards {
-				n.kill()
-			}
-			s.grow(c, 5)
-			s.await("the keeper has the blocks", func() bool { return keeper.saved >= c.height() })
-			keeper.kill()
-			for _, n := range old {
-				n.replaceDisk(images[n])
-			}
-			for range 2 {
-				for _, n := range c.nodes[1:] {
-					n.kill()
-					n.start()
-				}
-				s.pass(30 * time.Second)
-			}
-			for _, n := range old {
-				require.True(t, n.knowsLoss())
-			}
-			keeper.start()
-			s.recovers()
-			for _, n := range old {
-				s.await("it has made up for the loss", func() bool { return !n.knowsLoss() })
-			}
+			restoreMost(t, calmPlan(validators, 0), stale)
 		})
+	}
+}
+
+// With these seeds one old disk is slow to find its vote, while another has already fetched the block that holds it.
+func TestAnOldDiskDistrustsAPeerWhoseLaterVoteItHasFetched(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{5, 21, 22} {
+		p := calmPlan(7, 0)
+		p.seed = seed
+		restoreMost(t, p, 4)
+	}
+}
+
+func restoreMost(t *testing.T, p plan, stale int) {
+	s := newScript(t, p)
+	c := s.provider()
+	keeper, old, laggards := c.nodes[0], c.nodes[1:1+stale], c.nodes[1+stale:]
+	images := backUp(old)
+	s.grow(c, 10)
+	for _, n := range laggards {
+		n.kill()
+	}
+	s.grow(c, 5)
+	s.await("the keeper has the blocks", func() bool { return keeper.saved >= c.height() })
+	keeper.kill()
+	for _, n := range old {
+		n.replaceDisk(images[n])
+	}
+	for range 2 {
+		for _, n := range c.nodes[1:] {
+			n.kill()
+			n.start()
+		}
+		s.pass(30 * time.Second)
+	}
+	for _, n := range old {
+		require.True(t, n.knowsLoss())
+	}
+	keeper.start()
+	s.recovers()
+	for _, n := range old {
+		s.await("it has made up for the loss", func() bool { return !n.knowsLoss() })
 	}
 }
 
