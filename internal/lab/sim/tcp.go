@@ -25,8 +25,9 @@ type stall struct {
 	// Until openUntil, the room that is left in the window still goes out.
 	openUntil time.Duration
 	room      int
-	// sentAt is when bytes last went out.
+	// sentAt is when bytes last went out before the node first looked, which isSeen says that it has.
 	sentAt time.Duration
+	isSeen bool
 	// waiting are the rest, with so many bytes.
 	waiting []func()
 	bytes   int
@@ -56,7 +57,7 @@ func (e *end) stalls(bytes int, retry func()) bool {
 		e.resendAfter(wait, w.linkDeadline())
 	}
 	s := e.stall
-	if s.room -= bytes; s.room >= 0 || s.sentAt == 0 {
+	if s.room -= bytes; s.room >= 0 && !s.isSeen || s.sentAt == 0 {
 		s.sentAt = w.now
 	}
 	if s.room >= 0 && len(s.waiting) == 0 && w.now < s.openUntil && !w.losesData(from, to) {
@@ -74,6 +75,7 @@ func (p *process) IsStalled(id peer.ID) bool {
 	}
 	far := e.far.owner.node
 	if s := e.stall; s != nil {
+		s.isSeen = true
 		return w.now >= min(s.openUntil, s.sentAt+2*oneWay(p.node, far)+peer.AckDelay)
 	}
 	return w.mesh.isCut(p.node, far) || w.mesh.isCut(far, p.node)

@@ -184,7 +184,7 @@ const AckDelay = 50 * time.Millisecond
 // slow or frozen process, whose kernel still answers. Only Linux can tell.
 func (m *Mesh) IsStalled(id ID) bool {
 	l := m.link(id)
-	return l == nil || isStalled(l.socket.raw)
+	return l == nil || l.socket.unanswered.isStalled(l.socket.raw)
 }
 
 // Nearby is a difference between round trips that is too small to choose a peer by.

@@ -50,6 +50,8 @@ type socket struct {
 	mu     sync.Mutex
 	buffer *buffer
 	unsent []byte // the tail of what is in buffer
+	// unanswered dates a stall.
+	unanswered unanswered
 }
 
 func newSocket(conn *net.TCPConn, counters *counters) (*socket, error) {

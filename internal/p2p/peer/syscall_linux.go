@@ -32,12 +32,13 @@ func limitResendGap(raw syscall.RawConn, gap *time.Duration) {
 }
 
 // isStalled does not wait for TCP to try again, which takes 200 ms more than a round trip.
-func isStalled(raw syscall.RawConn) bool {
+func (u *unanswered) isStalled(raw syscall.RawConn) bool {
 	info := tcpInfo(raw)
 	if info == nil || info.Retransmits > 0 {
 		return true
 	}
-	return info.Unacked > 0 && time.Duration(info.Last_data_sent)*time.Millisecond >= time.Duration(info.Rtt)*time.Microsecond+AckDelay
+	sent := time.Duration(info.Last_data_sent) * time.Millisecond
+	return info.Unacked > 0 && u.age(time.Now(), sent, info.Delivered) >= time.Duration(info.Rtt)*time.Microsecond+AckDelay
 }
 
 // tcpInfo does not tell the Go scheduler, for the reason that sockopt.ReadNow has.

@@ -9,6 +9,6 @@ import (
 
 func isUnacknowledged(syscall.RawConn, time.Duration) bool { return false }
 
-func isStalled(syscall.RawConn) bool { return false }
+func (*unanswered) isStalled(syscall.RawConn) bool { return false }
 
 func limitResendGap(syscall.RawConn, *time.Duration) {}
