@@ -142,9 +142,6 @@ func (s *Search) nextOutsiders(except []*peerset.Peer) (few []*peerset.Peer) {
 // all who are near may be faulty or behind one cut. So every other try goes to one at any distance.
 func (s *Search) nextHolder(now time.Duration) *peerset.Peer {
 	h, f := s.height, &s.fetch
-	if teller := h.Teller; teller != nil && f.tries == 0 && !f.isUrgent {
-		return teller
-	}
 	certificate := h.Certified(f.hash)
 	holds := func(p *peerset.Peer) bool {
 		if p.Seat < 0 || slices.Contains(f.asked, p) {
@@ -152,6 +149,10 @@ func (s *Search) nextHolder(now time.Duration) *peerset.Peer {
 		}
 		_, committed := h.Tally.Vote(h.Committed, p.Seat)
 		return f.isUrgent && committed || certificate != nil && certificate.Has(p.Seat) || p.Claimed > h.Number
+	}
+	// A collector makes certificates of a block that it may lack itself. To ask it in vain would pass for a thin link.
+	if teller := h.Teller; teller != nil && f.tries == 0 && !f.isUrgent && (holds(teller) || !h.Round.Route.Collects(teller.Seat)) {
+		return teller
 	}
 	if f.tries%2 == 0 {
 		if p := s.Peers.NextNearest(func(p *peerset.Peer) bool { return holds(p) && s.Rider.Hears(p.Seat) && s.Peers.IsTrusted(p.Seat, now) }); p != nil {
