@@ -8,6 +8,7 @@ import (
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
+	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
 )
 
@@ -24,16 +25,21 @@ const (
 	farthestCollector = 16
 )
 
-// skipCollectors returns the seats that get this validator's skip of the round of h.
+// skipCollectors returns the seats that get this validator's skip of the round of h. One is outside the leader's region,
+// since that may have failed with it and still seem alive.
 func (r *Router) skipCollectors(h *height.Height) (seats []int) {
 	rounds, live := uint32(height.ComingRounds), 0
 	if h.Round.Stuck {
 		rounds *= 2
 	}
-	for ahead := uint32(1); ahead <= rounds || live < liveCollectors && ahead <= farthestCollector; ahead++ {
-		if seat := h.Schedule.Leader(h.Round.Round + ahead); !slices.Contains(seats, seat) {
+	trip := r.Peers.TripTo(h.Leader())
+	areWithLeader := trip > peer.Nearby
+	for ahead := uint32(1); ahead <= rounds || (live < liveCollectors || areWithLeader) && ahead <= farthestCollector; ahead++ {
+		seat := h.Schedule.Leader(h.Round.Round + ahead)
+		isElsewhere := (r.Peers.TripTo(seat) - trip).Abs() > peer.Nearby
+		if !slices.Contains(seats, seat) && (ahead <= rounds || live < liveCollectors || isElsewhere) {
 			if seats = append(seats, seat); r.Rider.MayLead(seat, r.Uptime()) && !h.IsAbsent(seat) {
-				live++
+				live, areWithLeader = live+1, areWithLeader && !isElsewhere
 			}
 		}
 	}

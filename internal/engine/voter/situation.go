@@ -87,7 +87,7 @@ func (v *Voter) leaderPresence(h *height.Height, now time.Duration) (_ consensus
 		return consensus.Gone, 0
 	}
 	presence, quietSince := v.Rider.Presence(leader, now)
-	if presence == consensus.Gone || !v.owesGreeting(h) {
+	if presence == consensus.Gone || !v.owesGreeting(h, max(h.BegunAt, quietSince)) {
 		return presence, quietSince
 	}
 	missed, isUnheard := v.Tallies.Missed(h.Member(leader).Name), v.Rider.IsUnheard()
@@ -106,9 +106,9 @@ func (v *Voter) leaderPresence(h *height.Height, now time.Duration) (_ consensus
 	return presence, quietSince
 }
 
-// owesGreeting reports whether the leader has shown no sign of life at this height, though it should have.
-func (v *Voter) owesGreeting(h *height.Height) bool {
+// owesGreeting reports whether the leader has shown no sign of life since an uptime, though it should have.
+func (v *Voter) owesGreeting(h *height.Height, since time.Duration) bool {
 	greets := v.Pace.Greets() && (h.Round.Round > 0 || !h.Parent.IsQuick())
-	hasSpoken := func(p *peerset.Peer) bool { return p.HeardAt >= h.BegunAt }
+	hasSpoken := func(p *peerset.Peer) bool { return p.HeardAt >= since }
 	return greets && h.Round.Block.Stream().HeardAt == 0 && !h.Leads() && !slices.ContainsFunc(v.Peers.At(h.Leader()), hasSpoken)
 }
