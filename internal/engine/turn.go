@@ -66,6 +66,7 @@ func (e *Engine) step(h *height.Height, alarm *pace.Alarm) bool {
 func (e *Engine) tend(h *height.Height, alarm *pace.Alarm) {
 	e.link.Spare(h, alarm.Now)
 	e.follower.Advance(h, alarm)
+	e.intake.MindCut()
 	e.proposer.CheckForwards(h, alarm)
 	e.deliveries.ReportConflicts(h)
 	e.pipeline.Advance(h.LiveRun())

@@ -60,8 +60,13 @@ type Rider struct {
 	carriers []*carrier
 	// since is when the newest cut was found. Only a link that has spoken since is known to work.
 	since time.Duration
+	// lostTrip is the round trip of the link whose stall began a ride.
+	lostTrip time.Duration
 	// Until cutUntil, a validator without a link may well be alive.
 	cutUntil time.Duration
+	// isCutConfirmed means that this rests on more than one round. A region that fails outright looks like a cut in the
+	// round in which it does, and each of its leaders would then be waited for in vain.
+	isCutConfirmed bool
 	// silent are the leaders of whom no word came in their last turn during a cut, and doubted the carriers that failed.
 	silent, doubted []chain.PublicKey
 	search          search
@@ -71,6 +76,8 @@ type carrier struct {
 	*peerset.Peer
 	// neededUntil is 0 until it has brought a leader who was not heard in its whole round.
 	neededUntil time.Duration
+	// isGuess means that it was chosen by its distance, and has brought no news of a leader yet.
+	isGuess bool
 }
 
 // A search is one round's attempt to hear its leader.
@@ -94,6 +101,9 @@ type search struct {
 	// isUnheard means that the path to the leader is broken. That is looked at again from checkAt.
 	isUnheard bool
 	checkAt   time.Duration
+	// The paths to other seats are next looked at from foreseeAt, unless one was found broken.
+	foreseeAt   time.Duration
+	hasForeseen bool
 	// isOverdue means that the leader owes a word, and wasLate that such a word has then come after all. followsLate is
 	// wasLate of the round before.
 	isOverdue, wasLate, followsLate bool
@@ -109,19 +119,26 @@ func (s *search) relied() sign {
 
 // Enter starts a round, and returns the letters that renew or end the rides.
 func (r *Rider) Enter(position chain.Position, leader int, now time.Duration) (letters []outbox.Letter) {
-	s := &r.search
+	s, wasSkipped := &r.search, position.Height == r.search.position.Height
 	switch keepsLeading := r.Pace.Gap() > 0 && position.Round == 0 && r.keyOf(leader) == s.leaderKey; {
 	case r.Via() == nil:
 	case keepsLeading || s.relied() != nothing:
 		// A block may be final before TCP has sent one lost word again. Only a leader that stays out of reach proves a cut.
 		s.via.neededUntil = max(s.via.neededUntil, now+r.Pace.Period())
+	case wasSkipped && r.isLinked(s.leaderKey):
+		// What was brought may have been its last word.
+		s.via.neededUntil = now + rideLasts*r.Pace.Period()
 	default:
 		s.via.neededUntil = now + rideLasts*r.Pace.Period()
-		r.cutUntil = s.via.neededUntil
+		r.cutUntil, r.isCutConfirmed = s.via.neededUntil, now < r.cutUntil || !r.isLinked(s.leaderKey)
+	}
+	wasSilent := wasSkipped && max(s.direct, s.brought) == nothing
+	if wasSilent && s.isUnheard && !r.isCutConfirmed {
+		r.cutUntil = 0
 	}
 	if !r.SeesCut(now) {
 		r.silent = nil
-	} else if position.Height == s.position.Height && max(s.direct, s.brought) == nothing {
+	} else if wasSilent {
 		r.silent = remember(r.silent, s.leaderKey)
 	}
 	*s = search{
@@ -146,6 +163,10 @@ func forget(keys []chain.PublicKey, key chain.PublicKey) []chain.PublicKey {
 }
 
 func (r *Rider) keyOf(seat int) chain.PublicKey { return r.Peers.Members().Members()[seat].Key }
+
+func (r *Rider) isLinked(key chain.PublicKey) bool {
+	return len(r.Peers.Holders([]chain.PublicKey{key}, nil)) > 0
+}
 
 func (r *Rider) ride() *wire.Message {
 	seats := r.Peers.Members().Len()
@@ -208,7 +229,8 @@ func (r *Rider) OnBrought(p *peerset.Peer, word *wire.Brought, now time.Duration
 	s := &r.search
 	c, last, isDoubted := r.carrierOf(p), r.Toward(s.leader), r.isDoubted(p)
 	isFirst := s.via == nil
-	boards, isNewCut := c == nil, (len(r.carriers) == 0 || s.wanted != nothing) && r.Hears(s.leader)
+	isUnproven := len(r.carriers) == 0 || r.IsGuessing()
+	boards, isNewCut := c == nil, isUnproven && len(r.Peers.At(s.leader)) > 0 || s.wanted != nothing && r.Hears(s.leader)
 	if signOf(word) <= max(s.relied(), s.trusted) || isDoubted && signOf(word) <= s.brought {
 		return false, nil
 	}
@@ -219,7 +241,7 @@ func (r *Rider) OnBrought(p *peerset.Peer, word *wire.Brought, now time.Duration
 	if boards {
 		c = &carrier{Peer: p}
 	}
-	if isNewCut {
+	if c.isGuess = false; isNewCut {
 		r.since = now
 	}
 	s.via, s.brought, r.silent = c, max(s.brought, signOf(word)), forget(r.silent, s.leaderKey)
@@ -237,7 +259,7 @@ func (r *Rider) OnBrought(p *peerset.Peer, word *wire.Brought, now time.Duration
 // Vouch takes a fresh vote that a carrier has brought. Unless its signer has a link, that proves a cut.
 func (r *Rider) Vouch(seat int, now time.Duration) {
 	if r.silent = forget(r.silent, r.keyOf(seat)); seat != r.Peers.Self() && len(r.Peers.At(seat)) == 0 {
-		r.cutUntil = now + rideLasts*r.Pace.Period()
+		r.cutUntil, r.isCutConfirmed = now+rideLasts*r.Pace.Period(), true
 	}
 }
 
@@ -252,6 +274,14 @@ func (r *Rider) Via() *peerset.Peer {
 		return s.via.Peer
 	}
 	return nil
+}
+
+// Newest returns the carrier that was last needed, or nil.
+func (r *Rider) Newest() *peerset.Peer {
+	if len(r.carriers) == 0 {
+		return nil
+	}
+	return r.carriers[0].Peer
 }
 
 // Carriers returns all of this validator's.
@@ -269,7 +299,7 @@ func (r *Rider) Hears(seat int) bool {
 
 // isOnThisSide reports whether a seat's link has spoken since the newest cut was found.
 func (r *Rider) isOnThisSide(seat int) bool {
-	return slices.ContainsFunc(r.Peers.At(seat), func(p *peerset.Peer) bool { return p.HeardAt >= r.since })
+	return slices.ContainsFunc(r.Peers.At(seat), func(p *peerset.Peer) bool { return p.HeardAt >= r.since || r.isSpared(p) })
 }
 
 func (r *Rider) isBeyond(seat int) bool {

@@ -11,6 +11,7 @@ package follow
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"harbor/chain"
@@ -86,6 +87,7 @@ func (f *Follower) Advance(h *height.Height, alarm *pace.Alarm) {
 		f.Router.UrgeSkips(h, alarm)
 		f.Out.Post(h.Round.Block.Stream().Redeal(alarm)...)
 		f.seek(h, alarm)
+		f.foresee(h, alarm)
 	}
 	block := h.Round.Block
 	if !h.Saving && !h.HasProposedBlock() {
@@ -133,6 +135,23 @@ func (f *Follower) seek(h *height.Height, alarm *pace.Alarm) {
 		expected.First, expected.Overtaken = min(begun, heardAt), true
 	}
 	f.Out.Post(f.Rider.Seek(expected, alarm)...)
+}
+
+// foresee watches the paths to the leaders and collectors that this validator is about to need. One that attends no block is most likely down.
+func (f *Follower) foresee(h *height.Height, alarm *pace.Alarm) {
+	if !f.Seat.TakesPart(h) || h.RoundStart() == consensus.Forever || f.Link.IsThin(h) {
+		return
+	}
+	route := h.Round.Route
+	isAnxious := route.IsWary() || alarm.Now > h.RoundStart()+f.Pace.Usual()
+	needed := func() []int {
+		seats := append([]int{h.Leader()}, h.Forecast[0]...)
+		if isAnxious || f.Rider.IsGuessing() {
+			seats = append(seats, route.RecentSeats()...)
+		}
+		return slices.DeleteFunc(seats, func(seat int) bool { return seat >= h.Set.Len() || h.IsAbsent(seat) })
+	}
+	f.Out.Post(f.Rider.Foresee(needed, isAnxious, alarm)...)
 }
 
 // Judge takes the verdict on the round's block, and reports whether one has just been reached. void says why this

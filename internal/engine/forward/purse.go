@@ -66,7 +66,7 @@ func (f *Forwarder) allot(b *batch, leaders []int) {
 	case slices.ContainsFunc(leaders, f.isOfProtocol4):
 		fresh, backlog = 2*a.Share+a.Spare, a.Share
 	case b.carrier != nil:
-		least := min(a.Spare/32, chain.MaxTxBytes)
+		least := f.leastCarried()
 		fresh, backlog = max(a.Share, least), max(a.Share/2, least)
 	case f.unsent.Backlog.Bytes() <= a.Share/4:
 		backlog = a.Share / 4

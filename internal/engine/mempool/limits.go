@@ -18,6 +18,14 @@ type Limits struct {
 	Rate float64
 }
 
+// SlowTo lowers the Rate of the limits that are in force.
+func (p *Pool) SlowTo(rate float64) {
+	if limits := p.limits; rate < limits.Rate {
+		limits.Rate = rate
+		p.Allow(limits)
+	}
+}
+
 // BacklogShare is how many bytes of fresh transactions a full block holds for each byte of a backlog.
 const BacklogShare = 8
 

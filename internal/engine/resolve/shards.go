@@ -69,6 +69,9 @@ func (s *Search) shardSources(pulls int, proven []int, now time.Duration) []*pee
 			return []*peerset.Peer{helper}
 		}
 	}
+	if pulls == 0 && s.Rider.IsGuessing() {
+		return []*peerset.Peer{s.Rider.Newest()}
+	}
 	sure, nearbyTurn := s.Peers.At(s.height.Leader()), 0
 	if carrier := s.Rider.Via(); carrier != nil {
 		// A rider's neighbours are most likely beyond the same cut, so its carrier comes first.

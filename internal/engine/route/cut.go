@@ -66,7 +66,11 @@ func (r *Router) OnRide(h *height.Height, p *peerset.Peer, ride *wire.Ride) {
 		}
 	}
 	r.Out.Post(letters...)
-	r.SendDecision(h, p, ride.Height)
+	if ride.Height == h.Number {
+		r.sendCertificates(h, p, ride.Round, false)
+	} else {
+		r.SendDecision(h, p, ride.Height)
+	}
 }
 
 // CarryWord passes on a part that came without a shard, from the leader's own link.

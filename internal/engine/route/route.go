@@ -51,6 +51,9 @@ func (r *Router) Cast(h *height.Height, round *height.Round, vote chain.Vote) {
 	if endsTurn {
 		way.Window = r.Window.OfferAfterBlock()
 	}
+	if vote.Kind == chain.KindPrepare && round.Block.Stream().Pulls() > 1 {
+		way.Beware()
+	}
 	r.Out.Post(way.Cast(vote, r.Uptime())...)
 	if vote.Kind == chain.KindPrepare {
 		r.sendRound(h, vote, 0, way.Seats()...)
