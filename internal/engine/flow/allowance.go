@@ -30,6 +30,8 @@ type Outcome struct {
 	Spare int
 	// WasSkipped means that its first round was.
 	WasSkipped bool
+	// Took is the time from the start of its round until it was saved, or 0 if that says nothing of the pace.
+	Took time.Duration
 }
 
 // A share is what an entry node remembers of recent blocks. Each figure fades by a quarter with each block, so a leader

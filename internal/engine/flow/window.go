@@ -44,6 +44,7 @@ type Window struct {
 
 	granted float64
 	uplink  uplink
+	brake   brake
 	share   share
 	// offered is this node's newest offer.
 	offered Rate
@@ -71,6 +72,9 @@ func (w *Window) Start() {
 // OnFinal takes a final block, and returns what the node may take from its clients and send until the next.
 func (w *Window) OnFinal(last Outcome) Allowance {
 	w.OfferAfterBlock()
+	if period := w.Pace.Period(); w.brake.take(w.Work(last.Bytes), last.Took, period) {
+		w.offer(w.bytes, period)
+	}
 	w.restart()
 	w.concluded, w.lastBytes, w.mostOffered = false, last.Bytes, max(w.offered, w.mostOffered/8*7)
 	return w.allow(last)
@@ -94,7 +98,7 @@ func (w *Window) Offered() Rate { return w.offered }
 func (w *Window) offer(bytes int, span time.Duration) Rate {
 	perCore := w.perCore.current
 	w.granted = w.Cores(float64(bytes) / span.Seconds() / perCore)
-	w.offered, w.stale = Rate(min(perCore*w.cores()*jobsShare, w.peak.current, float64(linkOffer(w.uplink.limit)))), true
+	w.offered, w.stale = Rate(min(perCore*w.cores()*jobsShare*(1-w.brake.held), w.peak.current, float64(linkOffer(w.uplink.limit)))), true
 	w.mostOffered = max(w.mostOffered, w.offered)
 	return w.offered
 }

@@ -127,6 +127,9 @@ func (in *Pools) OnFinal(h *height.Height, executed *ledger.Executed, savedBytes
 		in.OnStranded()
 	}
 	block.Left, block.WasSkipped = in.Clients.FreshBefore(builtAt-pace.LongestTrip), h.Final().Round > 0
+	if tookPart {
+		block.Took = max(in.Uptime()-h.RoundStart()-h.Leeway, 0)
+	}
 	in.Allow(block)
 }
 
