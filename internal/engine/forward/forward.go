@@ -237,6 +237,10 @@ func (f *Forwarder) hasLongQueue() bool {
 	return f.allowance.IsOverloaded || f.unsent.Fresh.Bytes() > 3*f.allowance.Share
 }
 
+// isCrowded reports whether leaders have about as much as they can take. They are then often late, and to send a late one's
+// transactions by a second way would make more of them so. The node waits for evidence: its own skip, or a broken path.
+func (f *Forwarder) isCrowded() bool { return f.allowance.IsFull || f.hasLongQueue() }
+
 // ask adds the demands that are due to a batch's leaders.
 func (f *Forwarder) ask(letters []outbox.Letter, own *Own, b *batch, leaders []int, left time.Duration) []outbox.Letter {
 	for _, demand := range f.demands(b, left) {
@@ -263,7 +267,7 @@ func (f *Forwarder) fill(now time.Duration) {
 // carrierTo returns a carrier if one of the seats may need it, and otherwise nil.
 func (f *Forwarder) carrierTo(seats []int) *peerset.Peer {
 	for _, seat := range seats {
-		if carrier := f.Rider.Toward(seat); carrier != nil {
+		if carrier := f.Rider.Toward(seat); carrier != nil && (!f.isCrowded() || f.Peers.IsPathBroken(seat)) {
 			return carrier
 		}
 	}

@@ -17,7 +17,7 @@ func (f *Forwarder) Turns(h *height.Height, gaveUp bool, alarm *pace.Alarm) []Tu
 		// Within a turn a distant validator waits a round trip longer than the quorum, which would skip without its transactions.
 		warning += min(f.Rider.TripTo(h.Leader()), f.Pace.Patience())
 	}
-	doubted := gaveUp || round.GivesUpAt != 0 && alarm.Reached(round.GivesUpAt-warning)
+	doubted := gaveUp || round.GivesUpAt != 0 && !f.isCrowded() && alarm.Reached(round.GivesUpAt-warning)
 	switch {
 	case h.TurnGoesOn() && !doubted && !h.MissesTurn():
 		turns = append(turns, Turn{Height: h.Turn, Leaders: []int{h.Leader()}, Cutoff: h.OnGrid, Open: round.Block.IsOpen() && alarm.Now > h.Due-pace.Lead(0), Lingers: true})
