@@ -74,7 +74,7 @@ type Pools struct {
 func New(config Config) *Pools {
 	in := &Pools{Config: config, Clients: mempool.New(clientsBytes, 0), Offers: mempool.New(offersBytes, offersFloor)}
 	in.Verifier = &verify.Verifier{Domain: in.Domain, Pools: []*mempool.Pool{in.Clients, in.Offers}, Work: in.Work}
-	in.Checker = &verify.Intake{Verifier: in.Verifier, Background: in.Background, OpenSieve: in.OpenSieve, OnChecked: in.onChecked}
+	in.Checker = &verify.Intake{Verifier: in.Verifier, Background: in.Background, OpenSieve: in.OpenSieve, Uptime: in.Uptime, OnChecked: in.onChecked}
 	in.forwarder = forward.New(forward.Config{Peers: in.Peers, Rider: in.Rider, Pace: in.Pace, Pool: in.Clients, Deliveries: in.Deliveries, Work: in.Work})
 	in.bank = forward.Bank{Pace: in.Pace}
 	return in

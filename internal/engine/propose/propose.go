@@ -109,6 +109,10 @@ func (p *Proposer) appetite(h *height.Height) verify.Appetite {
 	if leader := h.Round.Lead; leader != nil && !leader.Ended() {
 		return leader.Appetite()
 	}
+	// A block with an outline may have another after it.
+	if h.Round.Lead != nil && h.Round.Block.Outline() == nil && !h.LeadsSoon() {
+		return verify.Appetite{IsSated: true}
+	}
 	return verify.Appetite{Fresh: p.Offers.Bytes() < p.Window.OwnBytes()}
 }
 

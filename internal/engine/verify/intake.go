@@ -41,6 +41,7 @@ type Intake struct {
 	Verifier   *Verifier
 	Background job.Runner
 	OpenSieve  func() Sieve
+	Uptime     func() time.Duration
 	// OnChecked takes each arrival with its outcome.
 	OnChecked func(*Arrival)
 
@@ -49,14 +50,19 @@ type Intake struct {
 	batch     []*Arrival
 	busySince time.Duration
 	busy      bool
+	// fitting is how many transactions have lately been checked within batchSpan.
+	fitting int
 }
 
 const (
 	// A batch of fullBatch is hardly dearer, for each signature, than a larger one.
 	fullBatch    = 1024
 	mostBatch    = 4096
-	leastShare   = 64
+	leastBatch   = 256
+	leastShare   = 16
 	backlogBatch = 64 << 10
+	// batchSpan is how long a batch should last. One that has begun shares the core with any block that falls due.
+	batchSpan = pace.Moment / 4
 	// An arrival of more than this is checked only as fast as a block can use it.
 	smallBytes = 32 << 10
 	// peerBytes bounds what waits from one peer, and queueBytes from all, apart from floorBytes each.
@@ -99,13 +105,17 @@ func weightOf(txs [][]byte) (bytes int) {
 }
 
 // An Appetite says for which kind of transactions a block has more room than it has checked ones.
-type Appetite struct{ Fresh, Backlog bool }
+type Appetite struct {
+	Fresh, Backlog bool
+	// IsSated means that the block has ended and none is coming, so that not even a small offer is worth its check.
+	IsSated bool
+}
 
 func (a *Arrival) isWanted(appetite Appetite) bool {
 	if a.Backlog {
 		return a.Adopted || appetite.Backlog
 	}
-	return a.Adopted || appetite.Fresh || a.bytes <= smallBytes
+	return a.Adopted || appetite.Fresh || a.bytes <= smallBytes && !appetite.IsSated
 }
 
 // DropOffers forgets what was forwarded for a block of this node. Its senders turn to the next leader.
@@ -173,21 +183,38 @@ func (in *Intake) Advance(neededAt time.Duration, appetite Appetite, alarm *pace
 	if txs < fullBatch && !alarm.Reached(min(since+wait, neededAt)) {
 		return
 	}
-	most := mostBatch
+	most := max(in.fitting, leastBatch)
 	if neededAt-alarm.Now < longestWait {
-		most = fullBatch
+		most = min(most, fullBatch)
 	}
 	batch, sieve := in.takeBatch(max(most/arrivals, leastShare), appetite), in.OpenSieve()
 	in.busy, in.batch, in.busySince = true, batch, since
+	var took time.Duration
 	in.Background(func() {
 		defer sieve.Gate.Close()
+		// A wait for a worker is left out, since smaller batches would only wait more often.
+		begunAt := in.Uptime()
 		in.Verifier.checkArrivals(batch, sieve)
+		took = in.Uptime() - begunAt
 	}, func() {
 		in.busy, in.batch = false, nil
+		in.learn(batch, took)
 		for _, a := range batch {
 			in.OnChecked(a)
 		}
 	})
+}
+
+// learn takes a batch that lasted so long. A short one may have fitted within a container's quota, so growth goes by steps.
+func (in *Intake) learn(batch []*Arrival, took time.Duration) {
+	txs := 0
+	for _, a := range batch {
+		txs += len(a.Raw)
+	}
+	fitting := min(int(time.Duration(txs)*batchSpan/max(took, batchSpan/4)), mostBatch)
+	if took > batchSpan || fitting > in.fitting {
+		in.fitting = fitting
+	}
 }
 
 // takeBatch takes an equal share from each peer, so that one's burst holds up nobody else. It takes little
