@@ -13,6 +13,7 @@
 #                                  while 30% of them die, then stall, and then return with empty disks
 #
 # VALIDATORS, RATE and SPAN, in seconds, change any case. NODE_CPUS and LOAD_CPUS are lists for taskset.
+# SEED fixes which entry nodes are popular, and so how much of the load a fault hits. Give two builds the same.
 # BLOCK_GAP=70ms has the consumers make quick blocks.
 # BIN names another folder of programs, to compare two builds, and LAB another harbor-lab for the reads.
 # shellcheck disable=SC2046,SC2086 # Lists of flags are meant to split.
@@ -111,11 +112,12 @@ start_in_own_groups() {
 
 # offer NAME FROM SECONDS FLAGS... starts a load, so many seconds into the run.
 offer() {
-  taskset -c "$LOAD_CPUS" harbor-lab load --start $((start + $2)) --duration "$3s" --summary "$work/$1.summary" "${@:4}" >"$work/$1.log" 2>&1 &
+  taskset -c "$LOAD_CPUS" harbor-lab load --start $((start + $2)) --duration "$3s" --summary "$work/$1.summary" ${SEED:+--seed $((SEED + 1000 * $2))} "${@:4}" \
+    >"$work/$1.log" 2>&1 &
   started+=($!) awaited+=($!)
 }
 
-# strike deals three faults to 30% of the validators. Each begins amid a burst, and lasts a sixth of the run.
+# strike deals three faults to 30% of the validators. Each begins amid a burst, and the first two last a sixth of the run.
 strike() {
   local some at=$((start + SPAN / 12))
   some=$(seq -f --validator=v%g $((VALIDATORS - VALIDATORS * 3 / 10)) $((VALIDATORS - 1)))
@@ -124,11 +126,12 @@ strike() {
   harbor-lab fault pause $some --at $((at + SPAN * 2 / 6))
   harbor-lab fault resume $some --at $((at + SPAN * 3 / 6))
   harbor-lab fault wipe $some --at $((at + SPAN * 4 / 6))
+  harbor-lab fault restart $some
 }
 
-# report TITLE FROM TO prints a line for each ledger. A wait is "none" if more than that share was never saved.
+# report TITLE FROM TO [LOAD] prints a line for each ledger. A wait is "none" if more than that share was never saved.
 report() {
-  harbor-lab report --json --from "$2s" --to "$3s" "$work/load.summary" | jq -r --arg title "$1" --argjson span $(($3 - $2)) '
+  harbor-lab report --json --from "$2s" --to "$3s" "$work/${4:-load}.summary" | jq -r --arg title "$1" --argjson span $(($3 - $2)) '
     def wait: if . > 1e6 then "none" else "\(.) ms" end;
     .ledgers[] | "\($title), \(.name): \(.blocks_per_second * 100 | round / 100) blocks/s, \(.saved / $span | round) tx/s saved, " +
     "p50 \(.p50_ms | wait), p99 \(.p99_ms | wait), longest wait \(.max_ms | wait), longest gap \(.longest_gap_ms) ms"'
@@ -167,9 +170,11 @@ esac
 wait "${awaited[@]}"
 
 if [ "$case" = faults ]; then
-  report "die" 0 $((SPAN / 3))
-  report "stall" $((SPAN / 3)) $((SPAN * 2 / 3))
-  report "empty disks" $((SPAN * 2 / 3)) "$SPAN"
+  titles=(die stall "empty disks")
+  for third in 0 1 2; do
+    report "${titles[third]}" $((SPAN * third / 3)) $((SPAN * (third + 1) / 3))
+    report "${titles[third]}, the burst" 0 $((SPAN / 12)) burst$third
+  done
   harbor-lab audit --history "$work/history" | tail -n 1
 else
   report "$case" 0 "$SPAN"

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -50,6 +52,11 @@ func (l lab) read(ctx context.Context, f *loadFlags) error {
 	return cmp.Or(ctx.Err(), l.Print(map[string]any{"ledgers": reports}, func(w io.Writer) {
 		for _, r := range reports {
 			fmt.Fprintf(w, "%s: %d reads a second answered and %d failed, p50 %d ms, p99 %d ms\n", r.Ledger, r.Answered, r.Failed, r.P50Ms, r.P99Ms)
+			for _, cause := range slices.Sorted(maps.Keys(r.Failures)) {
+				fmt.Fprintf(w, "  %s: %d a second\n", cause, r.Failures[cause])
+			}
+			fmt.Fprintf(w, "  through the client: %d reads answered and %d failed, p99 %d ms, longest %d ms\n",
+				r.Users.Answered, r.Users.Failed, r.Users.P99Ms, r.Users.MaxMs)
 		}
 	}))
 }
