@@ -17,6 +17,10 @@ import (
 // ErrTryNext means that the same call may be served by another host of the URL's name.
 var ErrTryNext = sockopt.ErrTryNext
 
+// mostDials bounds the connections that are being made to one node. Without it, each call that finds no connection with
+// room makes its own, and all but one are closed again. Under HTTP/2 a connection stops counting once it is full.
+const mostDials = 4
+
 // NewHTTPClient returns a client that keeps one HTTP/2 connection to each node, with or without
 // TLS, and notices within half a minute when the other end has gone.
 func NewHTTPClient() *http.Client {
@@ -27,6 +31,7 @@ func NewHTTPClient() *http.Client {
 		Transport: &http.Transport{
 			Protocols:              &protocols,
 			DialContext:            sockopt.NewRotation(&net.Dialer{Timeout: 5 * time.Second, Control: sockopt.SharePort}).Dial,
+			MaxConnsPerHost:        mostDials,
 			TLSHandshakeTimeout:    5 * time.Second,
 			IdleConnTimeout:        time.Minute,
 			DisableCompression:     true,

@@ -73,12 +73,14 @@ func runCrowd(ctx context.Context, target load.Target, span time.Duration) calle
 	ctx, cancel := context.WithCancel(ctx)
 	// A deadline would be sent with each call, and cost the node a timer.
 	defer time.AfterFunc(span, cancel).Stop()
-	http, nodes := api.NewHTTPClient(), target.Ledger.Nodes()
-	defer http.CloseIdleConnections()
+	nodes := target.Ledger.Nodes()
 	callers := make([]caller, callersEach*len(nodes))
 	gap := time.Duration(float64(len(callers)) / target.Rate * float64(time.Second))
 	var running sync.WaitGroup
 	for n, url := range nodes {
+		// Every call takes a lock of its transport, and with one for all nodes that would set the pace.
+		http := api.NewHTTPClient()
+		defer http.CloseIdleConnections()
 		node := api.Dial(http, url)
 		for i := n * callersEach; i < (n+1)*callersEach; i++ {
 			callers[i] = caller{node: node, accounts: target.Accounts, failures: map[string]int{}}
