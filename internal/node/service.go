@@ -67,6 +67,11 @@ func (s service) Status() (status server.Status) {
 	return status
 }
 
+func (s service) CaughtUp() bool {
+	s.awaitReadable(standing.Glance)
+	return s.handlers.stuck() == nil && s.isReadable()
+}
+
 func (s service) Changed() <-chan struct{} { return s.caughtUp.next() }
 
 func (s service) Submit(raw [][]byte, backlog bool, settle func(saved bool)) []engine.Admission {

@@ -29,7 +29,7 @@ func (s *service) StreamEvents(ctx context.Context, request *harborv1.StreamEven
 	if err := account.UnmarshalText([]byte(request.Account)); err != nil {
 		return invalid("account", err)
 	}
-	if !request.Follow && !s.node.Status().CaughtUp {
+	if !request.Follow && !s.node.CaughtUp() {
 		return connect.NewError(connect.CodeUnavailable, engine.ErrCatchingUp)
 	}
 	if err := s.checkCursor(request.After); err != nil {

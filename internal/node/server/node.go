@@ -44,6 +44,8 @@ type Node interface {
 	// ProveStanding waits for a proof of which block is the newest, as of a nonce. Head is at that block or past it.
 	ProveStanding(ctx context.Context, nonce chain.Hash, wait time.Duration) (*light.Proof, error)
 	Status() Status
+	// CaughtUp is that of Status, for calls that need no more. It seldom takes the engine's time.
+	CaughtUp() bool
 	// Changed returns a channel that closes when Status().CaughtUp or Stranded may have changed.
 	Changed() <-chan struct{}
 	// Submit checks transactions, signatures included, and answers for each in order. Unless settle is nil,

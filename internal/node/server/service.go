@@ -183,7 +183,7 @@ func (s *service) briefly() (done func()) {
 
 // notYet says that something has not happened, which a node that is behind cannot know.
 func (s *service) notYet(format string, arguments ...any) error {
-	if !s.node.Status().CaughtUp {
+	if !s.node.CaughtUp() {
 		return connect.NewError(connect.CodeUnavailable, engine.ErrCatchingUp)
 	}
 	return refuse(connect.CodeNotFound, format, arguments...)

@@ -47,7 +47,7 @@ func (s *service) GetTransaction(ctx context.Context, request *harborv1.GetTrans
 			response.Status = found.status
 		case pending:
 			response.Status = api.StatusPending
-		case !s.node.Status().CaughtUp:
+		case !s.node.CaughtUp():
 			return connect.NewError(connect.CodeUnavailable, engine.ErrCatchingUp)
 		default:
 			response.Status = api.StatusUnknown

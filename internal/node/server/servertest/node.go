@@ -176,6 +176,9 @@ func (n *Node) Status() server.Status {
 	return status
 }
 
+// CaughtUp implements server.Node.
+func (n *Node) CaughtUp() bool { return n.Status().CaughtUp }
+
 // Changed implements server.Node.
 func (n *Node) Changed() <-chan struct{} {
 	_, changed := n.Turn()
