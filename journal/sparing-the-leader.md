@@ -95,6 +95,8 @@ Every ledger kept a block a second, and every audit passed. The two other ledger
 - **Among ten, both releases meet the goal,** so this script shows no gain there. In the stall, 0.4.0 was slower in all three pairs, once by 0.7 s. That is not traced.
 - **Among 50, the goal of 2 s is missed** in two runs of three, and by 0.3.0 in all three. The releases' ranges overlap in every phase.
 
+[A later trace](faults-under-reads.md) found that the wiped validators never returned in these runs, and that the stall is no slower.
+
 ## Why the rest is missed
 
 - **Just under capacity, waits are still worse than in 0.3.0.** At 2,700 tx/s the p99 was 1.6 to 1.8 s in five runs and 3.2 s in one, against 1.3 to 1.6. It had been 4.4 to 5.1.
