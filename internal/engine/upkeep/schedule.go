@@ -36,6 +36,25 @@ func isDue(height uint64, slot uint8, txs, fixedStep uint64) bool {
 	return place%quietBlocks == 0 || place%turnBlocks == 0 && txs >= txsAtTurn || place%defaultSnapshotStep == 0 && txs >= txsAtStep
 }
 
+// These weigh a snapshot against the blocks that it spares a restart, in bytes of state as a Room counts them.
+const (
+	// worthOfSeat is written in a fifteenth of the time that each validator adds to the replay of a block.
+	worthOfSeat = 1 << 10
+	// costOfFile is for a snapshot's flushes.
+	costOfFile = 2 << 20
+	// costOfTx is for the ids of recent transactions, which a Room leaves out.
+	costOfTx = 256
+)
+
+// isWorthItsCost reports whether a state is so small, and its set so large, that a snapshot is due at a turn whatever the load.
+// Among 150 validators even an empty block takes as long to replay as 300 transactions.
+func isWorthItsCost(turn uint64, slot uint8, seats int, txs, stateBytes uint64) bool {
+	pays := func(period uint64) bool {
+		return (turn+slotOffset*uint64(slot))%period == 0 && period*uint64(seats)*worthOfSeat >= costOfFile+txs*costOfTx+stateBytes
+	}
+	return pays(defaultSnapshotStep) || pays(turnBlocks)
+}
+
 // bytesPerBlock is how much of a large state, as a Room counts it, its snapshots may write for each block.
 // That comes to at most 9 GB of files a day.
 const bytesPerBlock = 256 << 10

@@ -47,3 +47,28 @@ func TestAValidatorsLedgersAreNeverAllFarFromASnapshot(t *testing.T) {
 		require.LessOrEqual(t, sum, uint64(ledgers*turnBlocks*3/5))
 	}
 }
+
+func TestALargeSetSavesASmallStateOften(t *testing.T) {
+	const blocks, never = 6000, 0
+	for _, c := range []struct {
+		seats                int
+		txsPerBlock, stateMB uint64
+		apart                int
+	}{
+		{150, 30, 1, 30}, {150, 30, 10, 120}, {40, 30, 1, 120},
+		{150, 30, 100, never}, {150, 2000, 1, never}, {10, 0, 0, never},
+	} {
+		since, snapshots := uint64(0), 0
+		for turn := range uint64(blocks) {
+			since++
+			if isWorthItsCost(turn+1, 0, c.seats, since*c.txsPerBlock, c.stateMB<<20) {
+				since, snapshots = 0, snapshots+1
+			}
+		}
+		if c.apart == never {
+			require.Zero(t, snapshots, "%+v", c)
+		} else {
+			require.Equal(t, blocks/c.apart, snapshots, "%+v", c)
+		}
+	}
+}

@@ -162,9 +162,7 @@ func (k *Keeper) AfterBlock(machine *ledger.Machine, executed *ledger.Executed, 
 		}
 	}
 	k.txs += replayCost(uint64(header.TxCount), machine.Head().IsQuick())
-	// A node that starts from a full block has all that it needs to end the next turn.
-	head := machine.Head()
-	if due := !head.IsQuick() && isDue(head.Turn(), k.Genesis.Slot, k.txs, k.SnapshotStep); machine.State().IsOnDisk() {
+	if due := k.isDueAfter(machine.Head()); machine.State().IsOnDisk() {
 		k.checkpointAfterBlock(machine, commit, due)
 	} else if due || k.lacksSnapshot && !k.writing {
 		k.snapshot(machine, commit)
@@ -180,6 +178,15 @@ func (k *Keeper) AfterBlock(machine *ledger.Machine, executed *ledger.Executed, 
 		k.swept = true
 		k.sweep()
 	}
+}
+
+func (k *Keeper) isDueAfter(head *ledger.Head) bool {
+	// A node that starts from a full block has all that it needs to end the next turn.
+	if head.IsQuick() {
+		return false
+	}
+	return isDue(head.Turn(), k.Genesis.Slot, k.txs, k.SnapshotStep) ||
+		k.SnapshotStep == 0 && isWorthItsCost(head.Turn(), k.Genesis.Slot, head.NextSigners.Len(), k.txs, head.Room.Size)
 }
 
 func (k *Keeper) noteHorizon(header *chain.Header) {
