@@ -52,16 +52,10 @@ func (r *Recovery) hasVouched(key chain.PublicKey) bool {
 	return answered && !answer.Lost
 }
 
-// isStillLinking reports whether links are being made, and more answers are missing than one call holds.
-// All who start together would then ask for what is already on its way.
+// isStillLinking reports whether links are being made, in a set that is larger than one call holds. All who start together
+// would then ask for what is already on its way. Each validator gives a first answer once, so it can put a call off once.
 func (r *Recovery) isStillLinking(h *height.Height, now time.Duration) bool {
-	missing := 0
-	for _, member := range h.Set.Members() {
-		if !r.hasVouched(member.Key) {
-			missing++
-		}
-	}
-	return missing > wire.MaxOnward && now < r.rollCall.greetedAt+max(pace.AskEvery, r.Pace.Patience())
+	return h.Set.Len() > wire.MaxOnward && now < r.rollCall.greetedAt+max(pace.AskEvery, r.Pace.Patience())
 }
 
 // CallRoll asks a few peers for the answers that are missing, while this validator may not sign or prepare.

@@ -43,8 +43,11 @@ type Link struct {
 	spareAt time.Duration
 	// lagsSince is when it fell behind, or 0 if it has since begun a height on time.
 	lagsSince time.Duration
-	// received is the bytes that have come since spareAt was set.
+	// received is the bytes that have come since spareAt was set, and ran the time that has since gone on running blocks.
 	received uint64
+	ran      time.Duration
+	// runsSince, unless 0, is when the node was last seen to be running a final block.
+	runsSince time.Duration
 	// thinUntil is the turn until which it takes its link for thin.
 	thinUntil uint64
 	// late is the newest round whose parts were late while it did so.
@@ -164,22 +167,40 @@ func (l *Link) blocksIn(span time.Duration) uint64 {
 }
 
 // Spare keeps what a validator that is behind would only drop, or has fetched, from filling its link.
+//
+// A node behind a full link mostly waits for its next block. One on a full machine has that block, and is running it. It
+// gains nothing by asking, and its messages to everyone would fill the machines further. No peer can make a node seem so.
 func (l *Link) Spare(h *height.Height, now time.Duration) {
 	if h.IsHistory() {
 		l.Out.Post(l.Rider.Alight()...)
 	}
+	l.timeRuns(h, now)
 	switch {
 	case l.IsFollower || h.Number >= l.partsFrom || h.BlocksBehind() <= max(l.blocksIn(Patience), peerset.EarlyHeights/2):
 		l.spareAt = 0
 	case l.spareAt == 0:
 		// On a good link a short gap is closed by then.
-		l.spareAt, l.received = now+Patience/2, 0
+		l.watchFrom(now)
 	// Only members count here, since anyone can draw a key.
-	case now >= l.spareAt && l.received >= worthAsking*uint64(len(l.Peers.Everyone())):
-		l.spareAt, l.received = now+Patience/2, 0
+	case now < l.spareAt || l.received < worthAsking*uint64(len(l.Peers.Everyone())):
+	case l.ran > (now-l.spareAt+Patience/2)*3/4:
+		l.watchFrom(now)
+	default:
+		l.watchFrom(now)
 		l.partsFrom = l.heightIn(h, Patience) + 1
 		// The set of a node that is behind may lack some who lead now, so all with a key are asked.
 		keyed := slices.DeleteFunc(slices.Clone(l.Peers.All()), func(p *peerset.Peer) bool { return len(p.Keys) == 0 })
 		l.Out.Send(outbox.Control, peerset.To(keyed...), &wire.Message{Spare: &wire.Spare{}})
+	}
+}
+
+func (l *Link) watchFrom(now time.Duration) { l.spareAt, l.received, l.ran = now+Patience/2, 0, 0 }
+
+func (l *Link) timeRuns(h *height.Height, now time.Duration) {
+	if l.runsSince != 0 {
+		l.ran += now - l.runsSince
+	}
+	if l.runsSince = 0; h.Saving {
+		l.runsSince = now
 	}
 }
