@@ -152,12 +152,16 @@ func BenchmarkShardsArrivingOver200ms(b *testing.B) {
 // BenchmarkRestart times a node from its start until it has all its links.
 func BenchmarkRestart(b *testing.B) {
 	targets := startCrowd(b, 0)
+	var used time.Duration
 	for b.Loop() {
+		before := cpuTime(b)
 		m, _ := joinCrowd(b, targets)
+		used += cpuTime(b) - before
 		b.StopTimer()
 		m.Close()
 		b.StartTimer()
 	}
+	b.ReportMetric(float64(used.Microseconds())/float64(b.N*crowdSize), "cpu-µs/link")
 }
 
 // BenchmarkStartTogether counts the handshakes that 60 nodes in one process need for each link.

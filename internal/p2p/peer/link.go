@@ -115,7 +115,8 @@ func (l *link) send(lane lane, message []byte) {
 		return
 	}
 	// Shards go one way. If each were followed by a ping and its answer, messages would triple.
-	if lane == urgent {
+	// So do the handler's answers, and whoever asked has just shown itself alive.
+	if lane == urgent && !l.pulse.handling.Load() {
 		l.pulse.expectAnswer()
 	}
 	l.post(func(o *outbox) bool { return o.push(lane, message, limit) })

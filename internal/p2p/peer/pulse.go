@@ -77,8 +77,9 @@ func (p *pulse) sweep(links int) (ping, dead bool) {
 		return false, false
 	}
 	// The first samples are taken while a whole machine starts, so better ones follow soon, unless none could matter.
-	longest := restSweeps * max(links, fewLinks) / fewLinks
-	if p.restAtMost = min(max(4*p.restAtMost, 2), longest); p.roundTrip() < Nearby/2 {
+	// Many links take longer to start, and pings meanwhile would only time the delay that they add to.
+	shortest, longest := 2*max(links, fewLinks)/fewLinks, restSweeps*max(links, fewLinks)/fewLinks
+	if p.restAtMost = min(max(4*p.restAtMost, shortest), longest); p.roundTrip() < Nearby/2 {
 		p.restAtMost = longest
 	}
 	p.silent, p.rest = 1, p.restAtMost/2+rand.N(p.restAtMost)+1

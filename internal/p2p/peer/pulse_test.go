@@ -105,3 +105,33 @@ func TestOnlyAPeerThatIsKnownToBeAtWorkIsSparedItsPing(t *testing.T) {
 		})
 	}
 }
+
+func TestAmongManyLinksANewOneIsPingedOnceInItsFirstTenSeconds(t *testing.T) {
+	var p pulse
+	p.record(100 * time.Millisecond)
+	pings := 0
+	for range 10 * time.Second / sweepEvery {
+		if ping, _ := p.sweep(150); ping {
+			pings++
+			p.hear()
+		}
+	}
+	require.Equal(t, 1, pings)
+}
+
+func TestAnAnswerIsFollowedByNoPing(t *testing.T) {
+	asker, answerer := new(tally), new(tally)
+	a, _ := startTally(t, asker)
+	defer a.Close()
+	meshes := make(chan *Mesh, 1)
+	answerer.echo = func(id ID, message []byte) { (<-meshes).Send(id, message) }
+	b, target := startTally(t, answerer)
+	defer b.Close()
+	meshes <- b
+	a.Want([]Target{target})
+	await(t, "they are linked", func() bool { return asker.links.Load() == 1 })
+
+	a.Send(b.ID(), []byte("question"))
+	await(t, "the answer has come", func() bool { return asker.messages.Load() == 1 })
+	require.False(t, b.link(a.ID()).pulse.expects.Load())
+}
