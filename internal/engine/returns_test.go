@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/chain"
 	"harbor/internal/p2p/wire"
 )
 
@@ -53,4 +54,26 @@ func TestAValidatorCallsNoRollWhileItsLastLinksAreBeingMade(t *testing.T) {
 	}
 	require.Zero(t, calls)
 	c.until(func() bool { return m.Status().Signing })
+}
+
+func TestOnlySomePeersSendAReturningValidatorTheirCertificatesUntilItAsksAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, crowd)
+	c.reach(2)
+	m := c.members[0]
+	c.isolate(m)
+	status := &wire.Status{Position: chain.Position{Height: m.Head().Height}, Ask: true, Rules: chain.NewestRules}
+	senders := func() (count int) {
+		for _, other := range c.members[1:] {
+			c.letters = nil
+			require.NoError(t, other.hear(m.index, &wire.Message{Status: status}))
+			count += len(other.receivers(holdsCertificate))
+		}
+		return count
+	}
+	for _, other := range c.members[1:] {
+		other.Linked(idOf(m.index), m.keys)
+	}
+	require.InDelta(t, 16, senders(), 8)
+	require.Equal(t, crowd-1, senders())
 }

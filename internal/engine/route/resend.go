@@ -16,7 +16,10 @@ func (r *Router) OnStatus(h *height.Height, p *peerset.Peer, status *wire.Status
 	case p.Seat < 0:
 	case at.Height == h.Number:
 		lock := h.Lock()
-		if r.sendCertificates(h, p, at.Round, lock != nil && status.Locked > lock.Round); status.Ask {
+		if r.briefs(h, p, status, isGreeting) {
+			r.sendCertificates(h, p, at.Round, lock != nil && status.Locked > lock.Round)
+		}
+		if status.Ask {
 			r.sendVotes(h, p)
 		}
 		// At a height that is overdue the question stays open, so a certificate that one node makes reaches all who
@@ -24,9 +27,22 @@ func (r *Router) OnStatus(h *height.Height, p *peerset.Peer, status *wire.Status
 		if status.Ask && !isGreeting && h.IsOverdue(r.Pace, r.Uptime()) {
 			h.Round.Route.KeepQuestion(p)
 		}
-	case status.Ask:
+	case status.Ask && r.briefs(h, p, status, isGreeting):
 		r.SendDecision(h, p, at.Height)
 	}
+}
+
+// briefers is about how many members send their certificates to one that is making its links.
+const briefers = 16
+
+// briefs reports whether a status is answered with certificates. A validator that returns greets everyone and replies
+// to everyone, and would get each certificate twice from each. If its briefers fail it, any peer answers its next question.
+func (r *Router) briefs(h *height.Height, p *peerset.Peer, status *wire.Status, isGreeting bool) bool {
+	if h.Self < 0 || status.Current || status.Ask && !isGreeting {
+		return true
+	}
+	// Neighbours in the set often share a region, and keys are random.
+	return int(h.Member(h.Self).Key[0]^h.Member(p.Seat).Key[0])*h.Set.Len() < briefers<<8
 }
 
 // Subscribe takes a vote with which a peer asks for certificates. One of a later round of h has no effect yet.
