@@ -89,7 +89,7 @@ None of this was measured across a wide network here, only on loopback.
 
 | Event | What a node does |
 | --- | --- |
-| An urgent message gets no answer for 2 to 4 s | It pings the peer, and ends the link after 6 s more of silence. With over 30 links, it spares a peer whose machine has acknowledged the message and whose vote is in the newest block |
+| An urgent message that is not itself an answer gets none for 2 to 4 s | It pings the peer, and ends the link after 6 s more of silence. With over 30 links, it spares a peer whose machine has acknowledged the message and whose vote is in the newest block |
 | A short cut heals | TCP sends again within a second, or twice the path's own timeout if that is longer. Before Linux 6.15 the wait can be as long as the cut was, and [carriers](../docs/peer-protocol.md#a-way-round-a-cut) bridge it |
 | A dial gets no answer | It tries again about once a second |
 | A dial is refused | That process is down, and will dial by itself when it starts. So the node waits up to 50 ms for each member of the set, or 2 s if that is longer |
