@@ -481,3 +481,41 @@ Nobody else has checked those corrections. All were made before the three runs.
 - The changes that act only in larger sets: a backlog's credit among over eight validators, and echoes among about 48.
 - The second try of a download that has paused, which no fault aimed at. Nor does the record show how many votes were early.
 - Passkeys, proposals, invitations, takeovers, proofs of state, each staker's share of the rewards, shares of turns, pruning, a checkpoint's expiry, and the full size.
+
+## A large set, wrong clocks and full disks
+
+Cuts, overload, restarts, the signer, the supervisor and the block store all changed after `9dc5812d`. A model that wrote none of that code made three records at `685f3f11`.
+**No ledger forked, lost a saved transaction, gave a false value or punished an honest validator.** All share three AMD EPYC cores, with homes in memory, and every consumer has a gap of 70 ms.
+The first uses the earlier recorder and judge, extended again. The others use `harbor-lab witness watch`. Each ends with the audit. The scripts are not in the repository.
+
+| Network | Seed | Faults | Blocks | Saved transactions | Result |
+| --- | --- | --- | --- | --- | --- |
+| 6 validators and a standby, three of which start on `9dc5812d`. Links take 8 to 35 ms | 310 | 30 that overlap, of 21 kinds, and a double-signer | 1,370 | 34,366 | All 30 checks that it reached held |
+| 52 validators | 307 | 16 freeze, 16 die, three cuts, four wrong clocks, five wipes, and then all die | 529 | 13,826 | All 16 held |
+| 7 validators, with three floods of 30,000 tx/s and 4,000 reads a second | 304 | Two freeze, two die, two cuts, a wrong clock, a wipe, and then all die | 733 | 386,783 | All 16 held |
+
+The first record has 4,400 transactions signed by passkeys, and nodes whose clocks are an hour slow or 3 s fast. It ends with a takeover, while one validator is frozen and another's nodes are killed.
+Each of the recorder's 40 accounts had the right sum of every currency on the successor. Three times a disk filled, but only a supervisor logged a failed write. Nodes ran out of space only in the trial runs, and recovered.
+
+Floods cost time: the one that met both cuts saved only 49,276 of 150,000 transactions, which had 15 s to live. One run before the changes to nodes saved 103,531. The sender itself fell 9 to 10 s behind in both, and the difference was not traced. The steady load beside it was saved whole.
+
+No test that these commits changed is less strict. The simulator's model of a stalled link changed, in step with the real link's code.
+
+### What fired in the trial runs
+
+| What fired | Cause | What was done |
+| --- | --- | --- |
+| 52 validators were not back 45 s after the last fault | All their links shared one delaying tunnel, which carried about 16,000 packets a second. `9dc5812d` stalled too, with a median round trip of 11 s | Nothing. The large record has no tunnel, so it proves no cure |
+| In that stall on `9dc5812d`, the witness and the audit failed | No provider node would hand over its blocks, so there was no history to compare with. Most still reported height 35 | That record is unjudged. In the stall on newer code, both passed |
+| `halted` within the lease | That node's clock was 30 s fast, which is outside the assumptions | Excused while a node's clock is over 2 s fast |
+| A transfer never ended | It was returning to a retired ledger | The judge now requires it on the successor |
+| `fee_too_low`, `expires_too_soon`, and a deaf node that says it is catching up | The judge's mistakes of the checks above | Corrected again |
+
+Nobody else has checked those corrections. All were made before the three records. Of 40 lies planted in a trial's record, the judge caught 39.
+It missed the other before the corrections too, and caught all 40 in the first record above.
+
+### Not covered in these records
+
+- Flushes, damaged disks, downtime, remote signers, modules, paged states, and lies other than a double-sign.
+- Many disks rolled back at once, which only the simulator tests. Distance in a large set, so the new detours between regions also rest on other tests.
+- Proposals, invitations, proofs of state, shares of rewards and turns, pruning, a checkpoint's expiry, nodes of 0.3.0, and the full size.
