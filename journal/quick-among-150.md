@@ -1,0 +1,9 @@
+# Quick blocks among 150 validators
+
+## The question
+
+The goal is a p50 of 300 ms and a p99 of 450 among 150 validators in three regions. [On one machine](giving-way.md#larger-sets-and-cometbft), 50 meet it, and 150 fill its 32 cores.
+[The wide exams](wide-exam.md) ran twelve other loaded ledgers on the same cores, and came before the last cures.
+
+Does one quick ledger of 150 meet the goal when processors are not short, and if not, where does its time go?
+Fifty met it with 0.64 cores each, so the smallest set-up that can answer has 15 machines of eight cores, with ten validators on each.
