@@ -7,3 +7,5 @@ The goal is a p50 of 300 ms and a p99 of 450 among 150 validators in three regio
 
 Does one quick ledger of 150 meet the goal when processors are not short, and if not, where does its time go?
 Fifty met it with 0.64 cores each, so the smallest set-up that can answer has 15 machines of eight cores, with ten validators on each.
+
+Those machines left a second question. Ten validators shared one disk and one tunnel, and a hop within a region took 4 to 7 ms. Only a machine for each validator can say how much of the miss that sharing caused.
