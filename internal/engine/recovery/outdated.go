@@ -78,7 +78,7 @@ const blocksRecalled = 16
 
 // recallVotes notes the newest height at which the log shows each key to have voted. A block that cannot be read shows nothing.
 func (r *Recovery) recallVotes() {
-	r.votedAt = map[chain.PublicKey]uint64{}
+	r.votedAt, r.caughtAt = map[chain.PublicKey]uint64{}, map[chain.PublicKey]uint64{}
 	blocks := r.Seat.Blocks
 	for number := max(blocks.Last(), blocksRecalled) - blocksRecalled + 1; number <= blocks.Last(); number++ {
 		header, headerErr := blocks.Header(number)
@@ -95,6 +95,13 @@ func (r *Recovery) recallVotes() {
 }
 
 // hasForgotten is R9 for a peer that does not know it yet: it says that it stands below one of its own votes.
+// One that has said so cannot find that vote until it has saved the vote's block, so it is distrusted at that height too.
 func (r *Recovery) hasForgotten(at chain.Position, keys ...chain.PublicKey) bool {
-	return slices.ContainsFunc(keys, func(key chain.PublicKey) bool { return at.Height < r.votedAt[key] })
+	return slices.ContainsFunc(keys, func(key chain.PublicKey) bool {
+		if at.Height < r.votedAt[key] {
+			r.caughtAt[key] = r.votedAt[key]
+		}
+		forgotten, isCaught := r.caughtAt[key]
+		return isCaught && at.Height <= forgotten
+	})
 }

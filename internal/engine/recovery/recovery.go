@@ -36,6 +36,8 @@ type Recovery struct {
 	accountedFor uint64
 	// votedAt holds, for each key, the newest of its votes that the node started with, or that it had lost and has fetched.
 	votedAt map[chain.PublicKey]uint64
+	// caughtAt holds those votes that a key has answered from below.
+	caughtAt map[chain.PublicKey]uint64
 	// toldLoss means that some peers take this node to have lost its data.
 	toldLoss bool
 	rollCall rollCall

@@ -105,6 +105,14 @@ func TestAnOldDiskDistrustsAPeerWhoseLaterVoteItHasFetched(t *testing.T) {
 	}
 }
 
+// With this seed an old disk catches up to the very height of its forgotten vote, and answers from there.
+func TestAnOldDiskStaysDistrustedUntilItIsPastItsForgottenVote(t *testing.T) {
+	t.Parallel()
+	p := calmPlan(7, 0)
+	p.seed = 145
+	restoreMost(t, p, 4)
+}
+
 func restoreMost(t *testing.T, p plan, stale int) {
 	s := newScript(t, p)
 	c := s.provider()
