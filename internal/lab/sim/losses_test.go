@@ -9,6 +9,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/knownbug"
 	"harbor/internal/signer"
 	"harbor/internal/storage/disk/memdisk"
 )
@@ -113,8 +114,23 @@ func TestAnOldDiskStaysDistrustedUntilItIsPastItsForgottenVote(t *testing.T) {
 	restoreMost(t, p, 4)
 }
 
-func restoreMost(t *testing.T, p plan, stale int) {
+// With this seed one old disk's votes are in none of the newest certificates of a node that starts beside it.
+func TestAnIntactNodeDistrustsAnOldDiskThatItsCertificatesLeaveOut(t *testing.T) {
+	t.Parallel()
+	p := calmPlan(7, 0)
+	p.seed = 18
 	s := newScript(t, p)
+	s.rollBackMost(4)
+	for _, n := range s.provider().nodes[1:] {
+		n.kill()
+		n.start()
+	}
+	s.runFor(30 * time.Second)
+	knownbug.Expect(t, "old-disks-vouch-for-each-other", func(t require.TestingT) { require.Nil(t, s.violation) })
+}
+
+// rollBackMost stops every node. The keeper alone has the newest blocks, and the old ones are on disks from before the others stopped.
+func (s script) rollBackMost(stale int) (keeper *node, old []*node) {
 	c := s.provider()
 	keeper, old, laggards := c.nodes[0], c.nodes[1:1+stale], c.nodes[1+stale:]
 	images := backUp(old)
@@ -128,6 +144,13 @@ func restoreMost(t *testing.T, p plan, stale int) {
 	for _, n := range old {
 		n.replaceDisk(images[n])
 	}
+	return keeper, old
+}
+
+func restoreMost(t *testing.T, p plan, stale int) {
+	s := newScript(t, p)
+	c := s.provider()
+	keeper, old := s.rollBackMost(stale)
 	for range 2 {
 		for _, n := range c.nodes[1:] {
 			n.kill()
