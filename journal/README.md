@@ -15,6 +15,7 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [own-engine](own-engine.md) | Harbor has its own two-phase protocol, as a state machine without goroutines, sockets or clocks |
 | [consensus-rules](consensus-rules.md) | How the rules for voting and restarting changed on their way from models to code |
 | [engine-split](engine-split.md) | The engine is made of parts with one job each, which write to one outbox |
+| [three-types-split](three-types-split.md) | The supervisor, the block store and the scenarios are split by job |
 | [fair-turns](fair-turns.md) | Leaders come from a line that is placed by a hash and held still, so no minority can take turns |
 | [waiting-for-attendance](waiting-for-attendance.md) | Some leaders wait for a slow validator's commit, so that it is not banned |
 | [wrong-clocks](wrong-clocks.md) | A node calls its clock wrong only on the word of over a third of the power |
@@ -23,6 +24,7 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [turns](turns.md) | A leader keeps its second and sends blocks ahead |
 | [early-votes](early-votes.md) | Preparing one block early, and what that gains by itself |
 | [giving-way](giving-way.md) | Why a calm quick ledger gave way: TCP passed for a slow link, and distance for load |
+| [quick-among-150](quick-among-150.md) | What quick blocks reach with a machine for each validator, and the spacings that gained nothing |
 
 ### The signer, and lost disks
 
@@ -62,6 +64,11 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [draining-a-queue](draining-a-queue.md) | A late leader takes a whole block unless the ledger is overloaded, and a full node refuses cheaply |
 | [sparing-the-leader](sparing-the-leader.md) | An overloaded leader gets no copies and forgets stale offers. It also says which goals for congestion were met |
 | [tracing-a-restart-storm](tracing-a-restart-storm.md) | What kept blocks late among 1,950 nodes, and why accepted payments expired |
+| [a-late-leader-is-not-dead](a-late-leader-is-not-dead.md) | Entry nodes send to a busy leader by one way, and validators offer less while blocks are late |
+| [cheap-returns](cheap-returns.md) | Where a restart's storm goes, and what was cut from it |
+| [cost-of-a-block](cost-of-a-block.md) | A block's fixed cost, and three small savings |
+| [faults-under-reads](faults-under-reads.md) | Why waits grew and reads failed while 30% of the validators were away |
+| [the-onset-of-a-cut](the-onset-of-a-cut.md) | Validators go through a third region as soon as a needed link stalls |
 | [reads-yield](reads-yield.md) | Calls start one at a time, behind the node's own work |
 | [ask-one-peer](ask-one-peer.md) | A missing part is asked of one peer at a time, and on a thin link of nobody |
 | [bounded-recovery](bounded-recovery.md) | Dead leaders are skipped early and blocks are bounded, so a fault costs one short delay |
@@ -234,7 +241,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [emptied-backup-forks-later-ledger](bug-emptied-backup-forks-later-ledger.md), [emptied-folders-fork-later-ledger](bug-emptied-folders-fork-later-ledger.md), [far-standby-never-recovers](bug-far-standby-never-recovers.md),
   [gap-two-lost-disks-fork](bug-gap-two-lost-disks-fork.md), [known-03-restart-behind-a-cut](bug-known-03-restart-behind-a-cut.md), [known-27-wiped-old-set-vouches](bug-known-27-wiped-old-set-vouches.md),
   [lone-node-vote-blocks-new-disks](bug-lone-node-vote-blocks-new-disks.md), [moved-validators-never-resume-consumer](bug-moved-validators-never-resume-consumer.md), [new-disks-in-a-halt-with-votes](bug-new-disks-in-a-halt-with-votes.md), [retired-under-a-lock](bug-retired-under-a-lock.md),
-  [read-only-keys-keep-ledger-down](bug-read-only-keys-keep-ledger-down.md), [restart-on-one-link-races-rounds](bug-restart-on-one-link-races-rounds.md), [standby-never-recovers](bug-standby-never-recovers.md),
+  [old-disks-vouch-for-each-other](bug-old-disks-vouch-for-each-other.md), [read-only-keys-keep-ledger-down](bug-read-only-keys-keep-ledger-down.md), [restart-on-one-link-races-rounds](bug-restart-on-one-link-races-rounds.md), [standby-never-recovers](bug-standby-never-recovers.md),
   [standby-wiped-in-halt](bug-standby-wiped-in-halt.md), [two-restored-backups-fork](bug-two-restored-backups-fork.md), [wiped-founder-sees-twin](bug-wiped-founder-sees-twin.md)
 - **Stale answers from a node that was cut off, frozen or slow:**
   [clock-step-on-far-link-never-serves](bug-clock-step-on-far-link-never-serves.md), [handover-leaves-stale-node](bug-handover-leaves-stale-node.md), [paused-node-serves-stale](bug-paused-node-serves-stale.md),

@@ -90,3 +90,14 @@ Gaps shrink, but more rounds are skipped. The likely cause is that a node is lev
 - **Two statuses for a link, and not four.** That would save 16,000 messages, but it changes what the restart rules count as an answer.
 - **A returning node's trials of its uplink** are 14,000 to 18,000 messages.
 - **A process collects garbage six times before `main`,** since it starts with `GOGC=15`. That is about 7 ms each time one starts.
+
+## 1,950 nodes, in turn
+
+`scripts/one-machine.sh restarts` ran three times for each build, on a 32-core AMD EPYC. The later build also has [cheaper blocks](cost-of-a-block.md) and the other changes up to `c2dbb436`. Every audit passed.
+
+| Build | Blocks a second | Longest gap, s | p50, s | p99, s | Unsaved, of 30,810 | Host's wait, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `9dc5812d` | 0.17; 0.33; 0.34 | 34; 21; 17 | 13.2; 5.5; 6.4 | Never saved; 39; 37 | 315; 0; 0 | 370; 4; 1 |
+| `c2dbb436` | 0.40; 0.41; 0.41 | 14; 12; 15 | 3.6; 3.7; 3.4 | 35; 34; 39 | 0 | 24; 2; 1 |
+
+The first pair is unfair to the older build. The newer is ahead in the other two as well, but [an earlier run](tracing-a-restart-storm.md#the-two-releases-in-turn) of the older code made 0.46. The goal of 0.85 is far off.

@@ -136,7 +136,7 @@ So this run shows no gain from early votes, and cannot separate them from the ma
 Quick ledgers then learnt to give way sooner on full machines, and an overloaded leader is sent fewer copies. The release's figures must be of that code, and the second question is still open. So the exam is held once more,
 and both runs are reported, whatever machines it gets.
 
-That run, at `f4dcf504`, had AMD EPYC machines of family 26, of which one was short of processor time. Every transaction was saved, and the audits passed. [The manual](../docs/performance.md#13-ledgers-at-2000-txs-each) has its table.
+That run, at `f4dcf504`, had AMD EPYC machines of family 26, of which one was short of processor time. Every transaction was saved, and the audits passed.
 The median ledger stayed within 1,823 ms in every phase, and the worst ledger missed 2 s in four: the freeze by 15 ms, the one-way cut (2,463), its healing (2,207), and the cut between two regions (4,047).
 That last miss is all in region C, on a ledger whose blocks were on time, as in the second run. Its cause is still unknown.
 
@@ -155,3 +155,38 @@ The two builds then ran once each on the same machines, for a calm 40 s. These w
 
 In both, the quick ledger judged its machines full and gave way to slow blocks, although the median validator used about one core of four. So the run shows no gain among 150, and does not answer the question.
 The second run's audits passed. The first lacked one of its load hosts, and its audit was cut short.
+
+## After the cures for a cut's onset
+
+Only separate machines had shown the 4 s in a cut between two regions, so only they could judge [its cures](the-onset-of-a-cut.md). The exam ran once at `c2dbb436`, on Zen 5 machines.
+All 5,642,000 transactions were saved, and the three audits passed. [The manual](../docs/performance.md#13-ledgers-at-2000-txs-each) has its table. The cuts began and ended 2 to 3 s late, so a healing phase holds the end of its cut.
+
+| p99 on the worst ledger, ms | `f4dcf504` | `c2dbb436` |
+| --- | --- | --- |
+| Calm | 1,463 | 1,327 |
+| 30% of the power is frozen | **2,015** | **2,431** |
+| Two regions lose each other | **4,047** | **2,175** |
+| A region is not heard | **2,463** | **2,415** |
+| It is heard again | **2,207** | 1,887 |
+| The far region is cut off | 1,647 | **4,063** |
+| It returns | 1,519 | **2,799** |
+| The quick ledger, when calm | 915 | 571 |
+
+So the cut between two regions is better, and the worst ledger still misses 2 s, now in five phases. The median ledger stayed within 1,775 ms. These are single runs on different machines.
+
+**The 4,063 ms is one block of one ledger, and may be a regression.** The cut took some of its shards. Four validators in region B had its certificate after 0.9 s, but the block itself only after 4.0 s, and the next quorum needed them.
+Their neighbours fetched it in half a second. The suspect is the 2 s for which `resolve` leaves a block to come by other means. That is not proven.
+In the freeze and the one-way cut, the slowest heights lost two or three rounds to absent leaders. The return was not traced.
+
+## 10,000 transactions a second while 30% fail
+
+Fifty validators [fill one machine](faults-under-reads.md) at this rate, so the same 150 machines played the schedule of `scripts/overload.sh faults` in three regions, three times.
+Quill took 10,000 tx/s, three bursts to 20,000, and 40,000 reads a second. Two more ledgers took 200 tx/s. Validators v1 to v7 failed. Everything was saved, and the third run's audits passed. The others had none.
+
+| p99 on the worst ledger over 20 s, ms | The steady load | The burst's own transactions |
+| --- | --- | --- |
+| They die and return | 1,487; 1,455; 1,447 | 1,591; 1,511; 1,503 |
+| They stall and go on | 1,895; 1,599; 1,639 | **2,559**; 1,479; 1,471 |
+| They lose their disks | 1,431; 1,415; 1,687 | 1,447; 1,479; 1,855 |
+
+The longest wait was 3.5 s. Our script had the old mistake of not starting wiped validators again, so **the last row is a second death, and a return with empty disks has not run among 150.**
