@@ -15,7 +15,10 @@ const (
 	StrictRules uint32 = 4
 	// ProvenRules let clients prove what they had to guess: that a ledger is running, and where it ended.
 	ProvenRules uint32 = 5
-	NewestRules        = ProvenRules
+	// GuardedRules tie a change of keys to the keys that it replaces, charge a module for all that it makes a
+	// node do, and let no order of arrival change a penalty or hold back a pause.
+	GuardedRules uint32 = 6
+	NewestRules         = GuardedRules
 )
 
 // EventRules is the kind of the event in a block that moves its ledger to newer rules. Its Subject
