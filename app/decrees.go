@@ -2,6 +2,7 @@ package app
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"harbor/chain"
@@ -13,7 +14,8 @@ import (
 const (
 	// MaxDestinations bounds the ledgers that an issuer has ever allowed.
 	MaxDestinations = 64
-	// rulingsPerBlock is shared by the destinations. It is far below what one takes in a block, so decrees fill no queue that is being read.
+	// rulingsPerBlock is far below what a destination takes in a block, so decrees fill no queue that is being read.
+	// Under version 5 of the rules, the destinations share it.
 	rulingsPerBlock = 256
 	// decreeRetry spaces the tries for a destination that has no room, or is on earlier rules.
 	decreeRetry = 10 * chain.Second
@@ -29,7 +31,7 @@ type Destination struct {
 	Told uint64 `json:"told"`
 	// LastSent is the number of the transfer that carried the last decree.
 	LastSent uint64 `json:"last_sent"`
-	// Refusal is why a decree came back. It is sent again at RetryAt.
+	// Refusal is why a decree came back, until all that did have got through. They are sent again at RetryAt.
 	Refusal string     `json:"refusal,omitempty" max:"32"`
 	RetryAt chain.Time `json:"retry_at,omitzero"`
 }
@@ -61,6 +63,7 @@ func rule(bank *Context, account chain.Address, isBanned bool) {
 	if !(Ban{bank.Currency(), account}).set(bank, isBanned) {
 		return
 	}
+	timeBan(bank, account, isBanned)
 	if earlier, found := newestRuling.Get(bank, account); found {
 		rulings.Delete(bank, earlier)
 	}
@@ -121,6 +124,10 @@ func (r *Run) Proclaim(c *Context) {
 	}
 	bank := c.bank()
 	h := heraldCell.Get(bank)
+	if c.Rules >= chain.GuardedRules {
+		proclaimWithArrears(bank, h)
+		return
+	}
 	var due []*Destination
 	for i := range h.Destinations {
 		if d := &h.Destinations[i]; c.Time >= d.RetryAt && (d.Told < h.Rulings || !d.Announced) {
@@ -146,41 +153,64 @@ func (d *Destination) news(bank *Context, limit int) (news []chain.Decree) {
 	if !d.Announced && !d.Allowed {
 		news = append(news, chain.Decree{Kind: d.word()})
 	}
-	currency := bank.Currency()
-	for number, account := range rulings.From(bank, d.Told+1) {
-		if len(news) == limit {
-			return news
-		}
-		ban := Ban{currency, account}
-		news = append(news, chain.Decree{Kind: ban.kind(bans.Has(bank, ban)), Account: account, Number: number})
-	}
-	if !d.Announced && d.Allowed {
+	fresh, isAll := rulingsIn(bank, span{d.Told + 1, math.MaxUint64}, limit-len(news))
+	if news = append(news, fresh...); isAll && !d.Announced && d.Allowed {
 		news = append(news, chain.Decree{Kind: d.word()})
 	}
 	return news
 }
 
+func rulingsIn(bank *Context, within span, limit int) (found []chain.Decree, isAll bool) {
+	for number, account := range rulings.From(bank, within.First) {
+		if number > within.Last {
+			break
+		}
+		if len(found) == limit {
+			return found, false
+		}
+		found = append(found, decreeOf(bank, number, account))
+	}
+	return found, true
+}
+
+func decreeOf(bank *Context, ruling uint64, account chain.Address) chain.Decree {
+	ban := Ban{bank.Currency(), account}
+	return chain.Decree{Kind: ban.kind(bans.Has(bank, ban)), Account: account, Number: ruling}
+}
+
 func (d *Destination) tell(bank *Context, news []chain.Decree) {
 	for _, decree := range news {
-		port := bank.Port()
-		if !bank.hasExit(&port, everyone, d.Ledger) {
+		if !d.send(bank, decree) {
 			return
 		}
-		bank.post(new(decree.Transfer(port.Currency, port.Sent+1, d.Ledger)))
 		d.Told, d.Announced = max(d.Told, decree.Number), d.Announced || decree.Number == 0
-		d.LastSent, d.Refusal, d.RetryAt = port.Sent+1, "", 0
+		d.Refusal, d.RetryAt = "", 0
 	}
 }
 
-// heed applies another ledger's decree about its own currency.
-func (c *Context) heed(t *chain.Transfer) {
+func (d *Destination) send(bank *Context, decree chain.Decree) (hadRoom bool) {
+	port := bank.Port()
+	if !bank.hasExit(&port, everyone, d.Ledger) {
+		return false
+	}
+	d.LastSent = port.Sent + 1
+	bank.post(new(decree.Transfer(port.Currency, d.LastSent, d.Ledger)))
+	return true
+}
+
+// heed applies another ledger's decree about its own currency, or refuses an echo so that it goes back.
+func (c *Context) heed(t *chain.Transfer) error {
 	decree, ban := t.Decree(), Ban{t.Asset, t.To}
+	if decree.Kind == chain.DecreeEcho && c.Rules >= chain.GuardedRules {
+		return ErrStateFull
+	}
 	if isInForce := decree.Kind == ban.kind(true); isInForce || decree.Kind == ban.kind(false) {
 		ban.set(c.bank(), isInForce)
 	}
+	return nil
 }
 
-// takeBack has a decree that came back sent again, with all that followed it. A destination that never
+// takeBack has a decree that came back sent again. A destination that never
 // can have held the currency is dropped instead, unless the issuer still wants it and it may yet upgrade.
 func (c *Context) takeBack(t *chain.Transfer) {
 	h := heraldCell.Get(c.bank())
@@ -189,18 +219,34 @@ func (c *Context) takeBack(t *chain.Transfer) {
 		return
 	}
 	d := &h.Destinations[at]
-	if number := t.Decree().Number; number > 0 {
-		d.Told = min(d.Told, number-1)
+	if c.Rules >= chain.GuardedRules {
+		d.noteReturn(c.bank(), t)
 	} else {
-		d.Announced = false
-	}
-	if d.Refusal = t.Refusal; d.RetryAt == 0 {
-		d.RetryAt = c.Time.Add(decreeRetry)
+		d.rewind(c.bank(), t)
 	}
 	// The ledger may have launched since, so an allowance that is still on its way may yet be accepted.
 	isLast := t.Number == d.LastSent
 	if isLast && (t.Refusal == ErrNoSuchLedger.code || t.Refusal == ErrCannotFreeze.code && !d.Allowed) {
 		h.Destinations = slices.Delete(h.Destinations, at, at+1)
+		if c.Rules >= chain.GuardedRules {
+			arrearsOf.Delete(c.bank(), t.Destination)
+		}
 	}
 	heraldCell.Set(c.bank(), h)
+}
+
+// rewind is for version 5 of the rules, which sends all that followed the decree again too.
+func (d *Destination) rewind(bank *Context, t *chain.Transfer) {
+	if number := t.Decree().Number; number > 0 {
+		d.Told = min(d.Told, number-1)
+	} else {
+		d.Announced = false
+	}
+	d.noteRefusal(bank, t)
+}
+
+func (d *Destination) noteRefusal(bank *Context, t *chain.Transfer) {
+	if d.Refusal = t.Refusal; d.RetryAt == 0 {
+		d.RetryAt = bank.Time.Add(decreeRetry)
+	}
 }

@@ -162,6 +162,8 @@ type CurrencyReport struct {
 	Issue        *Issue        `json:"issue,omitempty"`
 	Paused       bool          `json:"paused"`
 	Destinations []Destination `json:"destinations"`
+	// Rulings counts the freezes and pauses, and their ends. A destination has been sent all once its Told is as high.
+	Rulings uint64 `json:"rulings,omitempty"`
 }
 
 // OwnCurrency is a query that every ledger answers.
@@ -169,7 +171,8 @@ var OwnCurrency = NewQuery("harbor-currency", func(v *View, _ struct{}) (Currenc
 	report := CurrencyReport{Asset: v.Currency(), Supply: v.Supply(), Abroad: v.Balance(abroad), Destinations: []Destination{}}
 	if issue := issueCell.Get(v.bank()); !issue.Issuer.IsZero() {
 		report.Issue, report.Paused = &issue, bans.Has(v.bank(), Ban{report.Asset, everyone})
-		report.Destinations = append(report.Destinations, heraldCell.Get(v.bank()).Destinations...)
+		h := heraldCell.Get(v.bank())
+		report.Destinations, report.Rulings = append(report.Destinations, h.Destinations...), h.Rulings
 	}
 	return report, nil
 })

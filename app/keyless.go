@@ -63,6 +63,9 @@ func errNoKey(account chain.Address) error {
 // arrive runs OnArrival. An account without a key may receive a transfer only if OnArrival passes it on.
 func (a *Application) arrive(c *Context, t chain.Transfer) error {
 	refusal, held := c.CheckPayee(t.To), uint64(0)
+	if t.To == feePool && !guest.IsInside {
+		refusal = c.checkGift(t.Asset)
+	}
 	if c.Rules >= chain.ProvenRules && isInvitation(&t) {
 		if refusal = c.takeInvitation(&t); refusal != nil {
 			return refusal

@@ -26,10 +26,24 @@ type Movement struct {
 // permit comes before every movement but a fee, a price and the return of a transfer. Those cannot be refused: a
 // block has already taken the transaction, and a return has nowhere else to go.
 func (c *Context) permit(kind string, asset chain.Asset, from, to chain.Address, amount uint64, ledger chain.LedgerID) error {
-	if !c.run.IsGuarded() {
+	if c.run.IsGuarded() {
+		if err := c.judge(Movement{kind, asset, from, to, amount, ledger}); err != nil {
+			return err
+		}
+	}
+	if to != feePool || kind == MoveDeparture {
 		return nil
 	}
-	return c.judge(Movement{kind, asset, from, to, amount, ledger})
+	return c.checkGift(asset)
+}
+
+// checkGift keeps out of a consumer's fee pool what may be an issued currency. The pool passes all that it holds to the
+// provider, where the issuer may not have allowed it.
+func (c *Context) checkGift(asset chain.Asset) error {
+	if c.Rules < chain.GuardedRules || c.Ledger == chain.ProviderID || c.isOwn(asset) && issueCell.Get(c.run.books(c.Moment)).Issuer.IsZero() {
+		return nil
+	}
+	return ErrNoKey.Because("this ledger's fee pool cannot pass that currency on; to give it to the stakers, send it to the same account on the provider")
 }
 
 // IsGuarded is false if nothing could refuse a movement, which spares most ledgers a look for each.

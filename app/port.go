@@ -118,9 +118,13 @@ func (r *Run) Receive(c *Context, t chain.Transfer, react func(growth int64) err
 	newestFrom.Set(c.bank(), t.Origin, t.Number)
 	before := r.growth
 	_, err := r.Try(r.meter.left, func() error {
+		var err error
 		if t.IsDecree(c.Rules) {
-			c.heed(&t)
-		} else if err := c.credit(&t, t.To, chain.EventArrived); err != nil {
+			err = c.heed(&t)
+		} else {
+			err = c.credit(&t, t.To, chain.EventArrived)
+		}
+		if err != nil {
 			return err
 		}
 		return react(r.growth - before)

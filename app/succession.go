@@ -59,6 +59,10 @@ func (in *Inheritance) Add(key, value []byte) (err error) {
 		_, err = codec.Decode[bool](value)
 	case is(bans.keySpace, 4+len(chain.Address{})):
 		_, err = codec.Decode[struct{}](value)
+	case is(arrearsOf.keySpace, 4):
+		_, err = codec.Decode[arrears](value)
+	case is(stopwatches.keySpace, len(chain.Address{})):
+		_, err = codec.Decode[stopwatch](value)
 	case is(rulings.keySpace, 8):
 		_, err = codec.Decode[chain.Address](value)
 	case is(outgoing.keySpace, 8):

@@ -12,6 +12,9 @@ const (
 	DecreeForbid   = "asset:forbidden"
 )
 
+// DecreeEcho has no event. From GuardedRules a destination sends it back, which shows that it has dealt with all before it.
+const DecreeEcho = "asset:echo"
+
 // A Decree is an issuer's word about its currency, on its way to another ledger. From version 5 of the rules it
 // travels as a transfer of nothing, so it needs no queue, proof or relay of its own.
 type Decree struct {

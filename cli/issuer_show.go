@@ -41,7 +41,7 @@ func (p *program) assetShowCommand() *cobra.Command {
 				console.Row(w, "Paused", "yes")
 			}
 			for _, d := range report.Destinations {
-				console.Row(w, "To "+p.lineName(command.Context(), d.Ledger), describeDestination(d))
+				console.Row(w, "To "+p.lineName(command.Context(), d.Ledger), describeDestination(d, report.Rulings))
 			}
 		})
 	}
@@ -64,13 +64,15 @@ func describeUnits(amount uint64, issue *app.Issue) string {
 	return fmt.Sprintf("%s (%s)", console.Amount(amount), strings.TrimSpace(written))
 }
 
-func describeDestination(d app.Destination) string {
+func describeDestination(d app.Destination, rulings uint64) string {
 	text := "forbidden"
 	if d.Allowed {
 		text = "allowed"
 	}
 	if d.Refusal != "" {
 		text += ", but the issuer's word has not got through: " + describeRefusal(d.Refusal)
+	} else if d.Told < rulings {
+		text += fmt.Sprintf(", but up to %s freezes or unfreezes have yet to be sent", console.Amount(rulings-d.Told))
 	}
 	return text
 }

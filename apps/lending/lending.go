@@ -66,10 +66,9 @@ type Loan struct {
 
 // Show returns an account's deposit and debt, which are 0 for an account that has none.
 var Show = app.NewQuery("loan", func(v *app.View, r Request) (Loan, error) {
-	terms := termsOf(v)
-	p, _ := positions.Get(v, r.Account)
-	p.accrue(terms.Rate, v.Time)
-	return Loan{Deposit: p.Deposit, Debt: p.debt(), Interest: p.Interest, Limit: terms.Limit.Of(p.Deposit)}, nil
+	a := read(v, r.Account)
+	a.accrue(a.terms.Rate, v.Time)
+	return Loan{Deposit: a.Deposit, Debt: a.debt(), Interest: a.Interest, Limit: a.terms.Limit.Of(a.Deposit)}, nil
 })
 
 // CurrentTerms returns the ledger's terms.

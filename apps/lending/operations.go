@@ -94,6 +94,9 @@ var Liquidate = app.NewOperation("liquidate", func(c *app.Context, l Liquidation
 	if !a.isPastLimit() {
 		return ErrWithinLimit
 	}
+	if a.isFrozen {
+		return app.ErrFrozen.Because("the issuer has frozen %v, so nothing can be taken from its deposit", l.Borrower)
+	}
 	free := a.Deposit - a.debt()
 	paid, err := a.collect(c, l.Amount)
 	if err != nil {

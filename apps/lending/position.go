@@ -19,7 +19,24 @@ type position struct {
 	Since    chain.Time
 }
 
-var positions = app.NewMap[chain.Address, position]("l")
+var (
+	positions = app.NewMap[chain.Address, position]("l")
+	// stoodStill is how long the issuer had kept a borrower from paying, in all, by its position's Since.
+	stoodStill = app.NewMap[chain.Address, chain.Duration]("stood-still")
+	// withheld is the interest that waits in the pool because the treasury was frozen.
+	withheld = app.NewCell[uint64]("withheld")
+)
+
+// read returns a position with the time left out in which the issuer kept its borrower from paying.
+func read(v *app.View, address chain.Address) account {
+	a := account{address: address, terms: termsOf(v)}
+	a.position, _ = positions.Get(v, address)
+	if a.isFrozen, a.standstill = app.Standstill(v, address); a.standstill > 0 {
+		before, _ := stoodStill.Get(v, address)
+		a.Since = a.Since.Add(a.standstill - min(before, a.standstill))
+	}
+	return a
+}
 
 func (p *position) debt() uint64 { return p.Principal + p.Interest }
 
@@ -53,13 +70,14 @@ func interestOn(principal uint64, rate chain.Fraction, elapsed chain.Duration) u
 // An account is a position that an operation is changing, with its interest brought up to date.
 type account struct {
 	position
-	address chain.Address
-	terms   Terms
+	address    chain.Address
+	terms      Terms
+	isFrozen   bool
+	standstill chain.Duration
 }
 
 func open(c *app.Context, address chain.Address) account {
-	a := account{address: address, terms: termsOf(c)}
-	a.position, _ = positions.Get(c, address)
+	a := read(&c.View, address)
 	if added := a.accrue(a.terms.Rate, c.Time); added > 0 {
 		c.Emit(chain.Event{Kind: EventInterest, From: address, Amount: added})
 	}
@@ -74,16 +92,38 @@ func (a *account) collect(c *app.Context, most uint64) (paid uint64, err error) 
 	interest := min(paid, a.Interest)
 	a.Interest -= interest
 	a.Principal -= paid - interest
-	if err := c.Transfer(c.Sender, a.terms.Treasury, interest); err != nil {
+	if err := payInterest(c, a.terms.Treasury, interest); err != nil {
 		return 0, err
 	}
 	return paid, c.Transfer(c.Sender, Pool, paid-interest)
+}
+
+// payInterest lets no freeze of the treasury keep a borrower from repaying.
+func payInterest(c *app.Context, treasury chain.Address, interest uint64) error {
+	if c.Rules < chain.GuardedRules {
+		return c.Transfer(c.Sender, treasury, interest)
+	}
+	waiting := withheld.Get(c)
+	if isFrozen, _ := app.Standstill(&c.View, treasury); isFrozen {
+		withheld.Set(c, waiting+interest)
+		return c.Transfer(c.Sender, Pool, interest)
+	}
+	if err := c.Transfer(c.Sender, treasury, interest); err != nil || waiting == 0 {
+		return err
+	}
+	withheld.Set(c, 0)
+	return c.Transfer(Pool, treasury, waiting)
 }
 
 // save stores the position, in as few bytes as it needs, and records the change as an event.
 func (a *account) save(c *app.Context, kind string, amount uint64, liquidator chain.Address) {
 	if a.Principal == 0 {
 		a.Since = 0
+	}
+	if a.standstill > 0 && a.Principal > 0 {
+		stoodStill.Set(c, a.address, a.standstill)
+	} else if a.standstill > 0 {
+		stoodStill.Delete(c, a.address)
 	}
 	if a.position == (position{}) {
 		positions.Delete(c, a.address)

@@ -56,6 +56,11 @@ func isClosed(e *entry, account chain.Address) bool {
 	return slices.Contains([]chain.Address{chain.Abroad, chain.StakePool, chain.DepositPool, chain.CreditPool}, account) || account == escrow && e.id != chain.ProviderID
 }
 
+// refusesGift reports whether a consumer keeps another ledger's currency out of its fee pool.
+func refusesGift(e *entry, account chain.Address, asset chain.Asset) bool {
+	return account == chain.FeePool && e.id != chain.ProviderID && asset != e.line && e.ledger.Head().Rules >= chain.GuardedRules
+}
+
 // move takes the funds of a deposit from an account, and gives them to its To.
 func (e *entry) move(from chain.Address, d client.Deposit) {
 	e.purses[purse{from, d.Asset}] -= d.Amount
@@ -121,7 +126,7 @@ func (m *model) transact(e *entry, tx *chain.Tx, result *chain.Result) {
 		return want == nil
 	}
 	pay := func(to chain.Address, asset chain.Asset, amount uint64) {
-		if allows(app.Remittance{To: to, Asset: asset, Amount: amount}, isClosed(e, to)) {
+		if allows(app.Remittance{To: to, Asset: asset, Amount: amount}, isClosed(e, to) || refusesGift(e, to, asset)) {
 			e.pay(tx.Sender, to, asset, amount)
 		}
 	}
@@ -214,7 +219,7 @@ func (m *model) end(e *entry, told chain.Transfer) {
 	reasons := map[string]bool{
 		app.FailureCode(errUnwanted):              reacts && j.Memo == "refuse",
 		app.FailureCode(app.ErrPanic):             reacts && j.Memo == "panic",
-		app.FailureCode(app.ErrNoKey):             to != nil && isClosed(to, j.To) && to.ledger.Head().Rules >= chain.FairRules,
+		app.FailureCode(app.ErrNoKey):             to != nil && (isClosed(to, j.To) && to.ledger.Head().Rules >= chain.FairRules || refusesGift(to, j.To, j.Asset)),
 		app.FailureCode(transfer.ErrNoSuchLedger): j.mayMiss,
 		app.FailureCode(transfer.ErrFirstRules):   j.mayBeEarly,
 	}
@@ -227,8 +232,9 @@ func (m *model) end(e *entry, told chain.Transfer) {
 		j.status = transfer.Delivered
 	} else {
 		// A successor starts on the provider's rules, which may be older than those that refused the transfer.
-		reasons[app.FailureCode(app.ErrNoKey)] = to != nil && isClosed(to, j.To) && m.find(func(other *entry) bool {
-			return other.ledger != nil && other.line == to.line && other.ledger.Head().Rules >= chain.FairRules
+		reasons[app.FailureCode(app.ErrNoKey)] = to != nil && m.find(func(other *entry) bool {
+			return other.ledger != nil && other.line == to.line &&
+				(isClosed(to, j.To) && other.ledger.Head().Rules >= chain.FairRules || refusesGift(other, j.To, j.Asset))
 		}) != nil
 		require.True(m.t, e.line == j.Origin && reasons[j.Refusal], "%+v came back to %v", told, e)
 		if j.status, d.To, d.Returned, d.Refusal = transfer.Returned, j.From, true, j.Refusal; !isFair {

@@ -50,6 +50,10 @@ func (b *Block) Receive(t chain.Transfer, refusal error) (taken bool) {
 	sentBack := x.run.Receive(b.Context, t, func(credited int64) error {
 		if t.IsDecree(b.Rules) {
 			// The application has no say, and a ledger that is retiring keeps it for its successor.
+			if b.Rules >= chain.GuardedRules && t.To.IsZero() {
+				// A pause adds only an entry for each currency, and the validators approved each.
+				return nil
+			}
 			return x.fitArrival(credited, false)
 		}
 		before := x.run.Growth() - credited

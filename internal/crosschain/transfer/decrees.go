@@ -14,10 +14,14 @@ var (
 	heeding = app.NewMap[chain.Asset, bool]("heeding")
 )
 
+// isFee goes by what a ledger says of its transfer. A ledger charges fees only in its own currency.
+func (h *hub) isFee(t *chain.Transfer, to *line) bool {
+	return to.currency == chain.ProviderID && t.From == chain.FeePool && t.To == chain.FeePool && (h.c.Rules < chain.GuardedRules || t.Asset == t.Origin)
+}
+
 // mayGo lets fees reach the stakers whatever the issuer says, since they pay for its ledger.
 func (h *hub) mayGo(t *chain.Transfer, to *line) bool {
-	isFee := to.currency == chain.ProviderID && t.From == chain.FeePool && t.To == chain.FeePool
-	return h.c.Rules < chain.ProvenRules || isFee || !allowed.Has(h.c, pair{t.Asset, t.Asset}) || allowed.Has(h.c, pair{t.Asset, to.currency})
+	return h.c.Rules < chain.ProvenRules || h.isFee(t, to) || !allowed.Has(h.c, pair{t.Asset, t.Asset}) || allowed.Has(h.c, pair{t.Asset, to.currency})
 }
 
 // routeDecree keeps what is about the provider, and queues the rest. A retired line's queue waits for its successor.

@@ -1,6 +1,7 @@
 package transfer_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
@@ -116,7 +117,6 @@ func TestAFreezeAndAPauseHoldOnEveryWayAndEveryLedger(t *testing.T) {
 		}{
 			{usd, "bob", payments.Pay.With(payments.Payment{To: carol, Amount: 1})},
 			{usd, "bob", payIn(id, carol)},
-			{usd, "bob", payIn(id, chain.FeePool)},
 			{usd, "bob", app.Sponsor.With(app.Sponsorship{Account: carol, Amount: 1})},
 			{usd, "bob", app.SendTransfer.With(app.Remittance{Ledger: w.quill.ID(), To: carol, Asset: id, Amount: 1})},
 			{usd, "carol", payIn(id, bob)},
@@ -132,6 +132,7 @@ func TestAFreezeAndAPauseHoldOnEveryWayAndEveryLedger(t *testing.T) {
 			for i, way := range ways {
 				require.Equal(t, want, w.try(way.on, way.sender, way.operation), "way %d", i)
 			}
+			require.Equal(t, cmp.Or(want, "account_has_no_key"), w.try(usd, "bob", payIn(id, chain.FeePool)))
 			w.must(w.quill, "bob", payIn(w.quill.ID(), carol))
 		}
 	}

@@ -33,12 +33,12 @@ func queueRoom(rules uint32) uint64 {
 func (l *Link) isBlocked(rules uint32) bool { return l.Sent-l.Confirmed >= 2*queueRoom(rules) }
 
 // hasRoom counts the origin's own transfers twice, so that its flood turns back no other ledger's, nor its fees and decrees.
-// For a decree they count a third more, so an issuer can fill three quarters of a queue and no more.
+// For those they count a third more, so an origin can fill three quarters of a queue and no more.
 func (h *hub) hasRoom(to *line, t *chain.Transfer) bool {
 	used := to.Sent - to.Confirmed
-	if t.From != chain.FeePool {
+	if t.From != chain.FeePool || h.c.Rules >= chain.GuardedRules {
 		share, _ := shares.Get(h.c, pair{to.currency, t.Origin})
-		if t.IsDecree(h.c.Rules) {
+		if t.IsDecree(h.c.Rules) || h.isFee(t, to) {
 			share /= 3
 		}
 		used += share

@@ -25,11 +25,18 @@ var (
 		_, err := c.Send(chain.Abroad, r)
 		return err
 	})
+	poseAsFees = app.NewOperation("pose-as-fees", func(c *app.Context, r app.Remittance) error {
+		if err := c.Transfer(c.Sender, chain.FeePool, r.Amount); err != nil {
+			return err
+		}
+		_, err := c.Send(chain.FeePool, r)
+		return err
+	})
 )
 
 // picky takes payments, and does with a transfer what its memo says.
 var picky = &app.Application{
-	Name: payments.Application.Name, Version: 1, Operations: []app.AnyOperation{payments.Pay, drain, forge},
+	Name: payments.Application.Name, Version: 1, Operations: []app.AnyOperation{payments.Pay, drain, forge, poseAsFees},
 	IsKeyless: func(_ *app.View, account chain.Address) bool { return account == escrow },
 	OnArrival: func(c *app.Context, t chain.Transfer) error {
 		switch t.Memo {

@@ -62,7 +62,9 @@ func (s *service) GetLog(ctx context.Context, request *harborv1.GetLogRequest) (
 func (s *service) GetTransfers(ctx context.Context, request *harborv1.GetTransfersRequest) (*harborv1.GetTransfersResponse, error) {
 	var response *harborv1.GetTransfersResponse
 	err := s.withLastState(ctx, func(head *ledger.Head, version *state.Version) error {
-		offer := transfer.Prove(version, head.Moment(), transfer.Place{Ledger: chain.LedgerID(request.ToLedgerId), Received: request.After, Rules: request.ToRules})
+		// A request does not say whether the provider awaits a proof of this ledger's rules, so it always gets one.
+		to := chain.LedgerID(request.ToLedgerId)
+		offer := transfer.Prove(version, head.Moment(), transfer.Place{Ledger: to, Received: request.After, Rules: request.ToRules, AwaitsProof: to == chain.ProviderID})
 		response = &harborv1.GetTransfersResponse{Sent: offer.Sent, Received: offer.Received, Proof: offer.Proof, Height: offer.Height}
 		return nil
 	})

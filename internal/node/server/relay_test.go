@@ -7,8 +7,10 @@ import (
 
 	v1 "harbor/api/harborv1"
 	"harbor/app"
+	"harbor/chain"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
+	"harbor/internal/storage/state"
 )
 
 func TestANodeThatCannotCatchUpStillGivesRelaysItsOutboxAndTransfers(t *testing.T) {
@@ -27,4 +29,16 @@ func TestANodeThatCannotCatchUpStillGivesRelaysItsOutboxAndTransfers(t *testing.
 	offer, err := s.GetTransfers(t.Context(), &v1.GetTransfersRequest{})
 	require.NoError(t, err)
 	require.EqualValues(t, 1, offer.Sent)
+}
+
+func TestTransfersForTheProviderProveTheirSendersRules(t *testing.T) {
+	s := serve(t, "quill")
+	s.network.Edit(func(n *ledgertest.Network) { n.Step() })
+	offer, err := s.GetTransfers(t.Context(), &v1.GetTransfersRequest{})
+	require.NoError(t, err)
+	s.network.Edit(func(n *ledgertest.Network) {
+		proven, err := state.OpenProof(n.Consumer("quill").Blocks[offer.Height-1].Header.State, offer.Proof)
+		require.NoError(t, err)
+		require.Equal(t, chain.NewestRules, app.RulesOf(proven))
+	})
 }
