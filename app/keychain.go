@@ -146,8 +146,19 @@ var AccountKeys = NewQuery("harbor-account", func(v *View, r BalanceRequest) (Ke
 	return report, nil
 })
 
-// IsOfKeys reports whether an entry of a state says who controls an account. Any copy of the balances must keep those.
+// IsOfKeys reports whether an entry of a state says who controls an account. Only a successor starts with those.
 func IsOfKeys(key []byte) bool { return bytes.HasPrefix(key, []byte(BankNamespace+"keys")) }
+
+// TakenFromFirstKey returns the account of such an entry, if that is a key's own and the key cannot act for it alone.
+func TakenFromFirstKey(key, value []byte) (account chain.Address, isTaken bool) {
+	if !IsOfKeys(key) || !keychains.holds(key, len(account)) {
+		return account, false
+	}
+	account = chain.Address(key[len(key)-len(account):])
+	keychain, _ := codec.Decode[Keychain](value) // One that cannot be read lacks the key too.
+	_, isShared := account.Home()
+	return account, !isShared && keychain.checkQuorum(account, []chain.Address{account}, nil) != nil
+}
 
 // CheckEntryOfKeys refuses such an entry of a first state, which anyone may have made, unless the bank can read it.
 func CheckEntryOfKeys(key, value []byte) (err error) {

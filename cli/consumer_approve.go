@@ -133,8 +133,12 @@ func (p *program) checkHandedOver(ctx context.Context, launch *provider.LedgerDe
 	if err != nil {
 		return fmt.Errorf("%s cannot be approved without a valid first state (%w); ask its launcher to run the launch again", launch.Name, err)
 	}
-	if found.Succession != launch.Succession {
-		return errUnaccounted(launch)
+	return checkFirstState(launch, found)
+}
+
+func checkFirstState(launch *provider.LedgerDetail, found firststate.Summary) error {
+	if err := found.CheckLaunch(launch.Succession); err != nil {
+		return fmt.Errorf("%s is unsafe, since %w; do not approve it", launch.Name, err)
 	}
 	return nil
 }

@@ -31,6 +31,7 @@ type funding struct {
 	predecessor string
 	settings    string
 	isCopy      bool
+	resetsKeys  bool
 	terms       lending.Terms
 	issue       issueFlags
 	// succession is what build found that the first state takes over, and handoverHeight as of which block.
@@ -38,6 +39,8 @@ type funding struct {
 	handoverHeight uint64
 	// takenOver is the ledger that it succeeds, if any.
 	takenOver *provider.LedgerDetail
+	// mostToOpen is the highest fee with which anybody could open a shared account on the new ledger.
+	mostToOpen uint64
 }
 
 func (p *program) funding(command *cobra.Command) *funding {
@@ -48,6 +51,7 @@ func (p *program) funding(command *cobra.Command) *funding {
 	flags.StringVar(&f.settings, "init", "", "the settings for the application's Init, as `JSON` or as @FILE")
 	command.MarkFlagsMutuallyExclusive("init", "state")
 	flags.BoolVar(&f.isCopy, "copy", false, "with --state: start a currency of its own, and take over nothing that the exported ledger held or owed")
+	flags.BoolVar(&f.resetsKeys, "reset-keys", false, "copy a state though some accounts have changed their keys, and give those back to their first keys")
 	flags.TextVar(&f.terms.Rate, "interest-rate", terms.Rate, "lending: the yearly interest, a `percentage`, which is paid to --from")
 	flags.TextVar(&f.terms.Limit, "loan-limit", terms.Limit, "lending: the `percentage` of a deposit that may be owed")
 	flags.TextVar(&f.terms.Bonus, "liquidation-bonus", terms.Bonus, "lending: the `percentage` that a liquidator gains")
@@ -78,6 +82,7 @@ func (f *funding) build(ctx context.Context, application *app.Application, versi
 	if err := f.initialize(tree, application, version, launcher); err != nil {
 		return nil, root, err
 	}
+	f.mostToOpen = firststate.MostToOpen(tree)
 	file, err = firststate.Spool(tree)
 	return file, tree.Root(), err
 }
@@ -134,7 +139,31 @@ func (f *funding) inherit(ctx context.Context) (*state.Tree, error) {
 			return nil, err
 		}
 	}
+	if !f.resetsKeys {
+		if err := checkNoKeyReturns(exported); err != nil {
+			return nil, err
+		}
+	}
 	return firststate.Copy(exported)
+}
+
+// checkNoKeyReturns refuses a copy that would hand an account's balance and data to a key which may have been stolen.
+func checkNoKeyReturns(exported largestate.Source) error {
+	const mostNamed = 10
+	var named []chain.Address
+	count := 0
+	err := exported(func(key, value []byte) {
+		if account, isTaken := app.TakenFromFirstKey(key, value); isTaken {
+			if count++; count <= mostNamed {
+				named = append(named, account)
+			}
+		}
+	})
+	if err != nil || count == 0 {
+		return err
+	}
+	return fmt.Errorf("a copy keeps no account's keys, so %d of its accounts would go back to first keys that control them no longer, among them %s; pass --reset-keys to accept that",
+		count, joinNames(named, chain.Address.String))
 }
 
 func (f *funding) hasGrants() bool { return len(f.grants)+len(f.files) > 0 }

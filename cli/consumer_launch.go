@@ -179,6 +179,9 @@ func (l *launch) setPrices(ctx context.Context, request *provider.NewLedger) err
 			usual.Price = request.Terms.Fee
 		}
 	}
+	if request.Succession == (chain.Succession{}) && request.Terms.Fee > l.funding.mostToOpen {
+		return fmt.Errorf("only shared accounts could pay the ledger's fee of %d, and they can pay nothing until somebody has paid to open them there; --fund a key's own account too", request.Terms.Fee)
+	}
 	request.StateTerms, err = l.state.over(usual)
 	return err
 }

@@ -53,10 +53,9 @@ func openOversized(launch *provider.LedgerDetail, path string) (*io.SectionReade
 		return nil, fmt.Errorf("%s is not the first state of %s (%w); ask its launcher for the file", path, launch.Name, err)
 	case found.Root != launch.FirstState:
 		return nil, fmt.Errorf("%s is not the first state of %s; ask its launcher for the file", path, launch.Name)
-	case found.Succession != launch.Succession:
-		return nil, errUnaccounted(launch)
+	default:
+		return file, checkFirstState(launch, found)
 	}
-	return file, nil
 }
 
 // encode returns the file of a first state, if it fits the size that its launch gives.

@@ -68,14 +68,8 @@ func (p *program) checkTakeOver(ctx context.Context, launch *provider.LedgerDeta
 	case bothGiven && handover.Height != own.Height:
 		return nil, fmt.Errorf("%s claims to go on from block %d of %s, whose last is %d, so readers would miss events; do not approve it, and ask its launcher to export the ledger again",
 			launch.Name, handover.Height, retired.Name, own.Height)
-	case own.succession() != launch.Succession:
-		return nil, errUnaccounted(launch)
 	}
-	return own, nil
-}
-
-func errUnaccounted(launch *provider.LedgerDetail) error {
-	return fmt.Errorf("the first state of %s holds other ledgers' funds that its launch does not account for; do not approve it", launch.Name)
+	return own, checkFirstState(launch, firststate.Summary{Succession: own.succession()})
 }
 
 // stateToCompare returns what a successor must start from, which the provider cannot check, since it never sees

@@ -16,6 +16,8 @@ const (
 	supplyKey     = app.BankNamespace + "supply"
 )
 
+var abroadKey = balancePrefix + string(chain.Abroad[:])
+
 // An audit refuses a state with anything but an application's data, well-formed balances that add
 // up to the supply, and a successor's inheritance. The bank relies on that sum to rule out overflow.
 type audit struct {
@@ -23,6 +25,7 @@ type audit struct {
 	// credit is the sum of all fee credit, and backing the balance that must pay it.
 	credit, backing uint64
 	inheritance     app.Inheritance
+	hasKeys         bool
 	// flaw is the first entry that is not valid.
 	flaw error
 }
@@ -50,7 +53,7 @@ func (a *audit) add(key, value []byte) {
 		credit, err = app.ReadCredit(key, value)
 		a.credit = min(a.credit+credit, chain.MaxAmount+1)
 	case app.IsOfKeys(key):
-		err = app.CheckEntryOfKeys(key, value)
+		a.hasKeys, err = true, app.CheckEntryOfKeys(key, value)
 	case app.IsInheritance(key):
 		err = a.inheritance.Add(key, value)
 	default:

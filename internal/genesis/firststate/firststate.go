@@ -1,12 +1,13 @@
 // Package firststate makes and checks the state that a consumer ledger starts from.
 //
 // A first state is a snapshot that holds balances and an application's data, and nothing else,
-// except that a successor's also has its predecessor's dealings with other ledgers.
+// except that a successor's also has its predecessor's dealings with other ledgers, and its accounts' keys.
 // Anyone may propose one, so a validator checks it with Verify before it approves the launch.
 package firststate
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -76,7 +77,7 @@ func Extend(tree *state.Tree, grants []Grant, prepare ...func(app.Store) error) 
 // validators and its transactions. It names the line that a successor may take over: even a ledger that has never
 // dealt with another, or is on the first rules, may have transfers waiting for it.
 func Export(whole largestate.Source, id chain.LedgerID) (*state.Tree, error) {
-	tree, err := copyOf(whole, func([]byte) bool { return false })
+	tree, err := largestate.Scratch(exportable(whole))
 	if err != nil {
 		return nil, err
 	}
@@ -86,19 +87,52 @@ func Export(whole largestate.Source, id chain.LedgerID) (*state.Tree, error) {
 	})
 }
 
-// Copy is Export for a ledger with a currency of its own, which takes over nothing and holds nothing of other ledgers.
+// Copy is Export for a ledger with a currency of its own. It takes over nothing, holds nothing of other ledgers, and
+// they hold nothing of it. It has no account's keys, since nobody compares it with its original.
 func Copy(original largestate.Source) (*state.Tree, error) {
-	return copyOf(original, app.IsInheritance)
-}
-
-func copyOf(original largestate.Source, isLeftOut func(key []byte) bool) (*state.Tree, error) {
 	return largestate.Scratch(func(add func(key, value []byte)) error {
-		return original(func(key, value []byte) {
-			if (bytes.HasPrefix(key, []byte(app.Namespace)) || bytes.HasPrefix(key, []byte(app.BankNamespace))) && !isLeftOut(key) {
+		var abroad uint64
+		return exportable(original)(func(key, value []byte) {
+			switch {
+			case string(key) == abroadKey:
+				abroad, _ = binary.Uvarint(value)
+			case string(key) == supplyKey: // It comes after every balance.
+				supply, _ := binary.Uvarint(value)
+				add(key, binary.AppendUvarint(nil, supply-abroad))
+			case !app.IsInheritance(key) && !app.IsOfKeys(key):
 				add(key, value)
 			}
 		})
 	})
+}
+
+func exportable(whole largestate.Source) largestate.Source {
+	return func(add func(key, value []byte)) error {
+		return whole(func(key, value []byte) {
+			if bytes.HasPrefix(key, []byte(app.Namespace)) || bytes.HasPrefix(key, []byte(app.BankNamespace)) {
+				add(key, value)
+			}
+		})
+	}
+}
+
+// MostToOpen returns the highest fee at which a new ledger's shared accounts can be opened. Until then they can pay
+// nothing, so a key's own account must. There is no limit unless a shared account has funds.
+func MostToOpen(tree *state.Tree) uint64 {
+	version := tree.Pin()
+	defer version.Release()
+	var ofShared, ofKey uint64
+	for account, balance := range app.NewUnmeteredView(version, app.Namespace, app.Moment{}).Balances(chain.Address{}) {
+		if _, isShared := account.Home(); isShared {
+			ofShared = max(ofShared, balance)
+		} else if !app.IsHarbors(account) {
+			ofKey = max(ofKey, balance)
+		}
+	}
+	if ofShared == 0 {
+		return chain.MaxAmount
+	}
+	return ofKey
 }
 
 // Write writes a first state's file and returns its root, by which a launch names it.
@@ -132,15 +166,27 @@ func Verify(file io.ReaderAt, size int64) (chain.Hash, error) {
 type Summary struct {
 	Root       chain.Hash
 	Succession chain.Succession
+	hasKeys    bool
+}
+
+// CheckLaunch refuses the approval of a launch that claims to take over so much. Only a successor's first state is
+// compared with a certified one, so in any other the keys of an account would be the launcher's word.
+//
+// It is no part of Verify, since ledgers that earlier releases approved must still start.
+func (s Summary) CheckLaunch(claim chain.Succession) error {
+	switch {
+	case s.Succession != claim:
+		return errors.New("its first state holds other ledgers' funds that its launch does not account for")
+	case s.hasKeys && claim == (chain.Succession{}):
+		return errors.New("its first state names keys for accounts, with which its launcher could take what is sent to those")
+	}
+	return nil
 }
 
 // Inspect is Verify for one who is to approve the launch.
 func Inspect(file io.ReaderAt, size int64) (Summary, error) {
-	opened, succession, err := openVerified(file, size)
-	if err != nil {
-		return Summary{}, err
-	}
-	return Summary{opened.Root(), succession}, nil
+	_, found, err := openVerified(file, size)
+	return found, err
 }
 
 // Load is Verify, and also builds the state.
@@ -152,17 +198,18 @@ func Load(file io.ReaderAt, size int64) (*state.Tree, error) {
 	return largestate.Scratch(opened.Verify)
 }
 
-func openVerified(file io.ReaderAt, size int64) (_ *snapshot.File, succession chain.Succession, _ error) {
+func openVerified(file io.ReaderAt, size int64) (*snapshot.File, Summary, error) {
 	var books audit
 	opened, err := snapshot.Open(file, size)
 	if err == nil {
 		err = opened.Verify(books.add)
 	}
 	if err != nil {
-		return nil, succession, fmt.Errorf("the first state cannot be read: %w", err)
+		return nil, Summary{}, fmt.Errorf("the first state cannot be read: %w", err)
 	}
-	if succession, err = books.verdict(); err != nil {
-		return nil, succession, fmt.Errorf("the first state is not valid: %w", err)
+	succession, err := books.verdict()
+	if err != nil {
+		return nil, Summary{}, fmt.Errorf("the first state is not valid: %w", err)
 	}
-	return opened, succession, nil
+	return opened, Summary{opened.Root(), succession, books.hasKeys}, nil
 }

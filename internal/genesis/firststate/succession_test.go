@@ -55,3 +55,46 @@ func TestOnlyASuccessorStartsWithOtherLedgersFunds(t *testing.T) {
 		require.ErrorContains(t, err, "not valid", name)
 	}
 }
+
+func TestOnlyASuccessorIsApprovedWithAccountsKeys(t *testing.T) {
+	inspected := func(tree *state.Tree, err error) firststate.Summary {
+		require.NoError(t, err)
+		file, err := firststate.Spool(tree)
+		require.NoError(t, err)
+		found, err := firststate.Inspect(file, file.Size())
+		require.NoError(t, err, "a ledger that was approved with them must still start")
+		return found
+	}
+	thief := app.Keychain{Threshold: 1, Keys: []chain.Address{{2}}}
+	for _, planted := range []chain.Operation{
+		app.SetKeys.With(thief), app.CreateAccount.With(app.NewAccount{Keychain: thief}),
+		app.Grant.With(app.Session{Key: thief.Keys[0], Until: chain.EndOfTime - 1, Operations: []string{"harbor-send"}}),
+	} {
+		tree, err := firststate.Build(nil, func(store app.Store) error {
+			step, err := new(app.Application).Operation(planted.Kind).Decode(planted.Body)
+			require.NoError(t, err)
+			c := app.NewRun(store).Context(app.Namespace, app.Moment{Domain: chain.Domain{Ledger: 3}, Rules: chain.NewestRules})
+			c.Sender = chain.Address{1}
+			return step.Apply(c)
+		})
+		require.ErrorContains(t, inspected(tree, err).CheckLaunch(chain.Succession{}), "names keys", planted.Kind)
+		whole := largestate.EntriesOf(tree.Pin())
+		require.NoError(t, inspected(firststate.Copy(whole)).CheckLaunch(chain.Succession{}), planted.Kind)
+		export := inspected(firststate.Export(whole, 3))
+		require.NoError(t, export.CheckLaunch(chain.Succession{Currency: 3}))
+		require.ErrorContains(t, export.CheckLaunch(chain.Succession{}), "does not account for")
+	}
+}
+
+func TestNoneOfACopysCurrencyIsOnOtherLedgers(t *testing.T) {
+	original, err := firststate.Build([]firststate.Grant{{Account: chain.Address{1}, Amount: 300}}, func(store app.Store) error {
+		return app.Fund(store, chain.Abroad, 700)
+	})
+	require.NoError(t, err)
+	copied, err := firststate.Copy(largestate.EntriesOf(original.Pin()))
+	require.NoError(t, err)
+	_, _, err = inspectTree(t, copied)
+	require.NoError(t, err)
+	view := app.NewUnmeteredView(copied.Pin(), app.Namespace, app.Moment{})
+	require.Equal(t, []uint64{300, 0}, []uint64{view.Supply(), view.Balance(chain.Abroad)})
+}

@@ -67,6 +67,9 @@ func (c *Config) Check() error {
 			return fmt.Errorf("the hosts %s and %s have the same id; delete identity.key on one, and run `harbor validator use-signer` there", min(name, other), max(name, other))
 		}
 		names[host.ID] = name
+		if host.Ledgers != nil && len(host.Ledgers) == 0 {
+			return fmt.Errorf("the host %s has an empty list of ledgers; delete the host to allow it none, or the list to allow it all", name)
+		}
 		for _, ledger := range host.Ledgers {
 			if _, err := provider.ParseLedger(ledger); err != nil {
 				return err

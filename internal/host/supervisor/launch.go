@@ -37,9 +37,9 @@ type launcher struct {
 	name    string
 	checked bool
 	verdict error
-	// succession is what that first state takes over.
-	succession chain.Succession
-	launched   bool
+	// found is what that first state holds.
+	found    firststate.Summary
+	launched bool
 }
 
 func (l *launcher) run(ctx context.Context) {
@@ -124,8 +124,8 @@ func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provi
 	if err := l.checkState(ctx, c, &listed.Ledger); err != nil {
 		return err
 	}
-	if l.succession != listed.Succession {
-		return errors.New("its first state holds other ledgers' funds that its launch does not account for")
+	if err := l.found.CheckLaunch(listed.Succession); err != nil {
+		return err
 	}
 	switch self, err := l.provider.self(ctx, c); {
 	case err != nil:
@@ -168,7 +168,7 @@ func (l *launcher) checkState(ctx context.Context, c *client.Client, listed *pro
 		l.checked = true
 		return firststate.Inspect(file, size)
 	})
-	if l.verdict, l.succession = err, found.Succession; err == nil && found.Root != listed.FirstState {
+	if l.verdict, l.found = err, found; err == nil && found.Root != listed.FirstState {
 		l.verdict = fmt.Errorf("%s is not the first state that it names", path)
 	}
 	return l.verdict
