@@ -1,14 +1,26 @@
 // What the client concludes from nodes that refuse, fall silent or serve another ledger. No ledger runs here.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { getEventListeners } from "node:events";
+import { type TestContext, test } from "node:test";
 import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { connect, GetStatusResponseSchema, ProgressSchema, QueryResponseSchema } from "../src/api.js";
 import { parseDistinct } from "../src/chain/json.js";
-import { Key, parseTransaction, pay, sign, UndecidedError, UnreachableError } from "../src/index.js";
+import {
+  ExpiredError,
+  Key,
+  parseTransaction,
+  pay,
+  sign,
+  type Transaction,
+  UndecidedError,
+  UnreachableError,
+} from "../src/index.js";
 import { Ledger } from "../src/ledger/ledger.js";
-import { Nodes } from "../src/nodes/nodes.js";
+import { Dispatch } from "../src/ledger/send.js";
+import { type Attempt, Nodes } from "../src/nodes/nodes.js";
 import { Catalog } from "../src/standing/catalog.js";
+import { History } from "../src/verify/history.js";
 import type { Trust } from "../src/verify/trust.js";
 import { answer, silence } from "./stubs.js";
 
@@ -57,6 +69,11 @@ const failing =
   () =>
     Promise.reject(new TypeError("fetch failed", { cause: Object.assign(new Error(code), { code }) }));
 
+function storedPayment(more: { account?: string; after?: string } = {}): Transaction {
+  const { bytes } = sign(domain, key, { operations: [pay(key.address, 1)], memo: "invoice 7", maxFee: 1, ...more });
+  return parseTransaction(domain.network, bytes);
+}
+
 /** Sends a payment, and aborts once every node has had its turn and one more try begins. */
 function sendTo(...conducts: Conduct[]) {
   const stopper = new AbortController();
@@ -68,8 +85,7 @@ function sendTo(...conducts: Conduct[]) {
         return conduct(call, init);
       },
   );
-  const { bytes } = sign(domain, key, { operations: [pay(key.address, 1)], maxFee: 1 });
-  return ledgerOf(counted).send(parseTransaction(domain.network, bytes), { signal: stopper.signal });
+  return ledgerOf(counted).send(storedPayment(), { signal: stopper.signal });
 }
 
 test("a payment is not called refused while a node that gave no answer may hold it", async () => {
@@ -77,6 +93,60 @@ test("a payment is not called refused while a node that gave no answer may hold 
   await assert.rejects(sendTo(refuses, frozen), UndecidedError);
   await assert.rejects(sendTo(refuses, failing("ECONNRESET"), refuses), UndecidedError);
   await assert.rejects(sendTo(refuses, failing("ECONNREFUSED"), refuses), { name: "RefusedError" });
+});
+
+test("a refusal from behind a balancer does not answer an earlier try at the same URL", async () => {
+  const [stopper, behind] = [new AbortController(), [failing("ECONNRESET"), refusing("unknown_sender")]];
+  const balancer: Conduct = (call, init) => {
+    if (call !== "Watch") return serving(1)(call);
+    if (behind.length === 0) stopper.abort();
+    return (behind.shift() ?? frozen)(call, init);
+  };
+  await assert.rejects(ledgerOf([balancer]).send(storedPayment(), { signal: stopper.signal }), UndecidedError);
+});
+
+/** Returns a dispatch on a ledger whose blocks are all later than the transaction's expiry. */
+function lateDispatch(t: TestContext, tx: Transaction): Dispatch {
+  const history = new History(domain, {} as Trust);
+  t.mock.method(history, "firstSince", async () => 1);
+  t.mock.method(history, "blocks", async () => [{ header: { time: new Date(tx.expiryMs + 1).toISOString() } }]);
+  const checks = { checkForms: async () => {}, findLastChance: async () => undefined };
+  return new Dispatch({ id: 1, name: "quill", nodes: nodesOf([refusing("expired")]), history }, tx, checks);
+}
+
+test("only the bytes that were signed, on their own network, are called expired", async (t) => {
+  for (const tx of [storedPayment(), storedPayment({ account: Key.generate().address })]) {
+    const altered = tx.bytes.slice();
+    altered.set([0x38], Buffer.from(altered).indexOf("invoice 7") + 8);
+    await assert.rejects(lateDispatch(t, tx).run(undefined), ExpiredError);
+    for (const other of [parseTransaction(domain.network, altered), parseTransaction("cd".repeat(32), tx.bytes)]) {
+      await assert.rejects(lateDispatch(t, other).run(undefined), /UndecidedError.*altered or signed for another/);
+    }
+  }
+});
+
+test("a send that has waited for its predecessor leaves no listener, which Node would keep for ever", async (t) => {
+  const listening = t.mock.method(EventTarget.prototype, "addEventListener");
+  const combining = t.mock.method(AbortSignal, "any");
+  const head = lateDispatch(t, storedPayment());
+  const following = lateDispatch(t, storedPayment({ after: head.tx.id })).run(head);
+  const signal = combining.mock.calls[0]?.result ?? assert.fail();
+  await new Promise(setImmediate);
+  assert.ok(listening.mock.calls.some((call) => call.this === signal));
+  await Promise.allSettled([head.run(undefined, AbortSignal.abort()), following]);
+  assert.deepEqual(getEventListeners(signal, "abort"), []);
+});
+
+test("an answer whose check waits for the network does not hide another node", async () => {
+  const nodes = nodesOf([serving(7), serving(1)]);
+  const checking = async ({ service, options }: Attempt) => {
+    const { ledgerId } = await service.getStatus({}, options);
+    if (ledgerId !== 1) await silence({ signal: options.signal });
+    return ledgerId;
+  };
+  const stopper = new AbortController();
+  const limit = setTimeout(() => stopper.abort(), 30_000);
+  assert.equal(await nodes.ask(checking, stopper.signal).finally(() => clearTimeout(limit)), 1);
 });
 
 test("a halt is reported only when every node has been asked whether it holds the payment", async () => {

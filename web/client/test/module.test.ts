@@ -121,6 +121,17 @@ test("no lie is believed", async () => {
   }
 });
 
+test("a node that is busy with other downloads is asked for the module again", async () => {
+  let refusals = 2;
+  const busy: typeof fetch = async (url, init) =>
+    String(url).endsWith("/GetModule") && refusals-- > 0
+      ? Response.json({ code: "resource_exhausted" }, { status: 429 })
+      : fetch(url, init);
+  const client = new Client(JSON.parse(devnet.read("profile.json")), { fetch: busy, patienceMs: 30_000 });
+  await assert.doesNotReject((await client.ledger("game")).query("survey", bob));
+  assert.ok(refusals < 0);
+});
+
 test("a native application's query is not passed off as verified", async () => {
   await assert.rejects(quill.query("supply"), /use queryUnverified/);
 });

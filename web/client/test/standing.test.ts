@@ -4,10 +4,14 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
-import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { GetBlocksResponseSchema, GetHeaderRequestSchema } from "../src/api.js";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { connect, GetBlocksResponseSchema, GetHeaderRequestSchema } from "../src/api.js";
 import { Client, Key, type Ledger, type Profile, parseTransaction, pay, UnreachableError } from "../src/index.js";
+import type { Attempt } from "../src/nodes/nodes.js";
+import { History } from "../src/verify/history.js";
+import { milestoneIn } from "../src/verify/link.js";
 import { ProvenState } from "../src/verify/state.js";
+import type { Trust } from "../src/verify/trust.js";
 import { Devnet, eventually } from "./devnet.js";
 import { answer, silence } from "./stubs.js";
 
@@ -216,6 +220,67 @@ test("a URL's password goes to the proxy of each ledger, and into no error", asy
     const provider = await new Client({ ...profile, providers: [url] }, { patienceMs: 1 }).ledger(0);
     await assert.rejects(provider.header(), (error) => !inspect(error, { depth: null }).includes("teapot"));
   }
+});
+
+/** Passes a call on, and keeps the first blocks of any page. */
+async function withPagesOf(count: number, { name, pass }: Call): Promise<Response> {
+  const response = await pass();
+  if (name !== "GetBlocks" || !response.ok) return response;
+  const page = fromBinary(GetBlocksResponseSchema, new Uint8Array(await response.arrayBuffer()));
+  return answer(toBinary(GetBlocksResponseSchema, { ...page, blocks: page.blocks.slice(0, count) }));
+}
+
+test("a follower is told when its nodes give no block, and cannot prove that there is none", async () => {
+  const { height } = (await (await new Client(profile).ledger(1)).header()).header;
+  const cutOff = async (call: Call) => {
+    if (call.ledger === 0) return call.pass();
+    if (call.name === "GetStanding") return refusal("unavailable", 503);
+    if (call.name !== "GetHeader") return withPagesOf(0, call);
+    return call.pass(toBinary(GetHeaderRequestSchema, create(GetHeaderRequestSchema, { height: BigInt(height) })));
+  };
+  const waiting = (cause: Error) => {
+    if (/no node of quill/.test(cause.message)) throw new Error("told");
+  };
+  const quill = await through(cutOff, 3000).ledger(1);
+  const options = { after: `${height + 1}:0@1`, follow: true, waiting, signal: AbortSignal.timeout(60_000) };
+  await assert.rejects(quill.events(options).next(), /told/);
+});
+
+test("a follower refuses a cursor that the ledger has not reached", async () => {
+  const quill = await new Client(profile).ledger(1);
+  const pages = quill.events({ after: "999999:1@1", follow: true, signal: AbortSignal.timeout(60_000) });
+  await assert.rejects(pages.next(), /past the newest block/);
+});
+
+test("a node that gives one block at a time loses its turn", async () => {
+  const honest = await new Client(profile).ledger(1);
+  await eventually("there is a backlog", async () => (await honest.header()).header.height > 8);
+  const asked = new Set<number>();
+  const quill = await through((call) => {
+    if (call.name === "GetBlocks") asked.add(call.validator);
+    return withPagesOf(1, call);
+  }).ledger(1);
+  await quill.header();
+  for await (const { cursor } of quill.events({ account })) if (cursor === "6:0@1") break;
+  assert.ok(asked.size > 1);
+});
+
+test("a node cannot have the search for an expired payment begin at the first block", async () => {
+  const honest = await new Client(profile).ledger(1);
+  const { header } = await honest.header(3);
+  const first = await honest.header(1);
+  const history = new History(honest.domain, { believe: async () => first } as unknown as Trust);
+  const attempt = { service: { getHeader: async () => ({}) }, options: {} } as unknown as Attempt;
+  await assert.rejects(history.firstSince(attempt, Date.parse(header.time)), /falsely named block 1/);
+});
+
+test("a proof that leaves out the milestones does not show that there are none", async () => {
+  const node = connect(await devnet.api("v0", "quill"));
+  const { block, proof } = await node.getMilestone({ height: 1n });
+  const root = block?.header?.state ?? "";
+  assert.throws(() => milestoneIn(root, Buffer.from(`00${root}`, "hex"), 1), /leaves out/);
+  const wanted = Number(block?.header?.height) > 1024 ? 1024 : undefined;
+  assert.equal(milestoneIn(root, proof, 1)?.height, wanted);
 });
 
 test("a payment and a reader wait for a new ledger's first block", async () => {

@@ -14,6 +14,7 @@ import {
   digestOfBody,
   namesSender,
   parseTransaction,
+  plainKeyOf,
   readBody,
   type Transaction,
   writeBody,
@@ -78,10 +79,26 @@ export function unsigned(domain: Domain, publicKey: string | undefined, draft: D
   return parseTransaction(domain.network, bytes);
 }
 
+/** Reports whether a transaction's bytes give its id, and bear signatures that all hold on its network. */
+export function isAsSigned({ network, bytes, id }: Transaction): boolean {
+  try {
+    const ofBody = digestOfBody(network, bodyOf(bytes));
+    const seals = namesSender(bytes)
+      ? readSeals(bytes)
+      : { sender: [{ publicKey: plainKeyOf(bytes), signed: bytes.subarray(-signatureLength) }], payer: [] };
+    const holds = (party: Party) => seals[party].every((seal) => verifySeal(seal, digestFor(party, ofBody)));
+    return parseTransaction(network, bytes).id === id && seals.sender.length > 0 && holds("sender") && holds("payer");
+  } catch {
+    return false; // The seals or their keys are malformed.
+  }
+}
+
+/** The payer's digest differs, so that a key which is in both accounts consents only to the fee. */
+const digestFor = (party: Party, ofBody: Uint8Array) => (party === "payer" ? digestOf("payer", ofBody) : ofBody);
+
 /** Asks signers in turn, and checks what keys elsewhere give. A node would only say that the transaction is for another network. */
 async function gather(signers: readonly Signer[], party: Party, ofBody: Uint8Array, options: Options): Promise<Seal[]> {
-  // The payer's digest differs, so that a key which is in both accounts consents only to the fee.
-  const digest = party === "payer" ? digestOf("payer", ofBody) : ofBody;
+  const digest = digestFor(party, ofBody);
   const seals: Seal[] = [];
   for (const signer of signers) {
     const seal = { publicKey: signer.publicKey, signed: await signer.sign(digest.slice(), options) };

@@ -8,6 +8,8 @@ const [tagPruned, tagBranch, tagEntry, tagWithheld] = [0, 1, 2, 3];
 const [hashedBranch, hashedSmallEntry, hashedLargeEntry] = [2, 3, 4];
 const maxSmallValue = 256;
 const endPosition = 16 * 192;
+/** A query reads at most 20,000 entries. Only its end shows that a proof is false, and three bytes make a subtree. */
+const mostSubtrees = 1 << 20;
 
 /** One entry of a ledger's state. */
 export interface Entry {
@@ -114,8 +116,10 @@ function openProof(root: string, proof: Uint8Array): Subtree {
   const hashEntry = (kind: number, key: Uint8Array, content: Uint8Array) =>
     sha256(concatBytes(Uint8Array.of(kind, key.length), key, content));
 
+  let subtrees = 0;
   // Positions rise on the way down, which bounds the depth.
   function readSubtree(lowest: number): Subtree {
+    if (++subtrees > mostSubtrees) throw new RangeError("the proof is too large");
     const tag = reader.byte();
     if (tag === tagPruned) return { hash: reader.raw(32) };
     if (tag === tagBranch) {

@@ -36,3 +36,6 @@ export class Moment {
     return this.#steadyMs < other.#steadyMs;
   }
 }
+
+/** Says whether a block's time is worth a second look. The clock may be wrong, so nothing else may follow from this. */
+export const isOldMs = (timeMs: number, afterMs = 5000) => Math.abs(Date.now() - timeMs) > afterMs;

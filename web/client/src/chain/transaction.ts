@@ -125,6 +125,13 @@ export function namesSender(bytes: Uint8Array): boolean {
   return [reader.byte(), reader.uint(), reader.byte()][2] === schemeAccount;
 }
 
+/** Returns the key of a transaction that does not name its sender. */
+export function plainKeyOf(bytes: Uint8Array): string {
+  const reader = new Reader(bytes);
+  const [, , , key] = [reader.byte(), reader.uint(), reader.byte(), reader.hash()];
+  return key;
+}
+
 /** Returns what a transaction's signatures cover. */
 export const bodyOf = (bytes: Uint8Array) =>
   bytes.subarray(0, namesSender(bytes) ? -sealsLength(bytes) : -signatureLength);

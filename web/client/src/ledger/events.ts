@@ -11,6 +11,7 @@ import type { Fate } from "../standing/fate.js";
 import type { Block } from "../verify/history.js";
 import { type Cursor, cursorAt, isPast, parseCursor } from "./cursor.js";
 import { type PlacedEvent, placeEvents } from "./placed.js";
+import { SilenceCheck } from "./silence.js";
 
 /** An UnreachableError that no wait will mend, since every node has pruned the block. */
 class PrunedError extends UnreachableError {}
@@ -34,7 +35,7 @@ export interface EventOptions {
   account?: string;
   /** Goes on with new blocks, and waits through outages. Otherwise the pages end with a block that is proven to be the newest. */
   follow?: boolean;
-  /** Is told why a follower waits, each time that no node has served it. It may throw to end the pages. */
+  /** Is told why a follower waits, each time that no node has served it or can show that it is current. It may throw to end the pages. */
   waiting?: (cause: UnreachableError) => void;
   signal?: AbortSignal;
 }
@@ -87,6 +88,8 @@ export class EventReader {
       goal = standing;
     });
     proving.catch(() => {});
+    const silence = new SilenceCheck(ledger, signal);
+    if (follow) await this.#endure(() => this.#checkStart(ledger, start));
     for (;;) {
       const goalHeight = goal?.height ?? Number.POSITIVE_INFINITY;
       // This comes between reading a block and yielding it, since a slow caller may have let a takeover pass.
@@ -103,7 +106,12 @@ export class EventReader {
         yield { events, cursor: cursorAt(ledger.id, cursor.height) };
       } else {
         // After an outage the fate is asked again, since the nodes may be gone for good.
-        unread = (await this.#nextBlocks(ledger, cursor.height, end?.height).catch((error) => this.#bear(error))) ?? [];
+        try {
+          unread = await this.#nextBlocks(ledger, cursor.height, end?.height);
+          if (follow && unread.length === 0) silence.check(cursor.height);
+        } catch (error) {
+          this.#bear(error);
+        }
         if (unread.length === 0) await (follow ? this.#rest() : proving);
       }
     }
@@ -112,6 +120,16 @@ export class EventReader {
     if (goal?.state === "unproven")
       yield { events: [], cursor: cursorAt(ledger.id, cursor.height, cursor.passed), unproven: true };
     return undefined;
+  }
+
+  /** Refuses a cursor that the ledger has not reached. A follower would skip every deposit until it does. */
+  async #checkStart(ledger: Entry, start: Cursor): Promise<void> {
+    const [{ nodes, history, prover }, { signal }] = [ledger, this.#options];
+    const isAhead = () => isPast(start, history.highest);
+    if (!isAhead() || (await this.#fateOf(ledger, start)).end) return;
+    if (isAhead()) await nodes.ask((attempt) => history.header(attempt, 0), signal);
+    const standing = isAhead() && (await prover.standing(signal));
+    if (standing && standing.state !== "ended" && isAhead()) refuseCursor(ledger, standing);
   }
 
   /** Returns a ledger's fate, or throws if that forbids going on from a cursor. */
@@ -132,7 +150,7 @@ export class EventReader {
 
   async #nextBlocks({ name, nodes, history }: Entry, height: number, last?: number): Promise<Block[]> {
     const { follow = false, signal } = this.#options;
-    const wait = follow && last === undefined;
+    const wait = follow && last === undefined && height > history.highest;
     const pruned = new Set<unknown>();
     const read = async (attempt: Attempt) => {
       const isFinal = height <= Math.max(history.highest, last ?? 0);
@@ -146,7 +164,7 @@ export class EventReader {
     try {
       const { page, attempt } = await nodes.ask(read, signal, { heldMs: wait ? waitMs : 0 });
       // A node that has been cut off looks like a ledger with no news, so the next call goes to another.
-      if (page.length === 0) nodes.moveOn(attempt);
+      if (history.stopsShort(page)) nodes.moveOn(attempt);
       return page;
     } catch (cause) {
       if (!(cause instanceof UnreachableError) || pruned.size < nodes.count) throw cause;

@@ -1,6 +1,7 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { ArgumentError } from "../application/schema.js";
 import { decodeResult } from "../chain/result.js";
+import { isAsSigned } from "../chain/signing.js";
 import { parseTime } from "../chain/time.js";
 import { bodyOf, expiryOf, maxLifetimeMs, type Transaction } from "../chain/transaction.js";
 import {
@@ -15,7 +16,7 @@ import type { CertifiedHeader, ProvenResult } from "../gen/harbor/v1/chain_pb.js
 import type { Refusal } from "../gen/harbor/v1/ledger_pb.js";
 import { makeReceipt, type Receipt, withMemo } from "../light/receipt.js";
 import { type Attempt, backOff, checkServes, type Nodes } from "../nodes/nodes.js";
-import { briefly } from "../nodes/waiting.js";
+import { briefly, untilAborted } from "../nodes/waiting.js";
 import { watch } from "../nodes/watch.js";
 import type { History, Source } from "../verify/history.js";
 import { provenResultOf } from "../verify/messages.js";
@@ -43,7 +44,7 @@ interface Checks {
 export class Dispatch {
   /** Whether a node took the transaction, or says what it would say of one saved long ago. Then no refusal ends the dispatch. */
   #mayBeHeld = false;
-  /** The tries that may have handed it to a node which has not refused it since. */
+  /** The tries that may have handed it to a node. Only its own answer closes one, since a URL may lead to many nodes. */
   readonly #unanswered = new Set<Attempt>();
   readonly #refusals = new Map<unknown, Refusal>();
   /** The nodes that refused the connection, or served another ledger, at their last try. */
@@ -77,6 +78,12 @@ export class Dispatch {
       if (receipt.status === "failed") this.#failure.abort();
       return withMemo(receipt, bodyOf(this.tx.bytes));
     } catch (error) {
+      // Other bytes, or another network, give an id that nobody signed, and its absence says nothing of the payment.
+      if ((isFinal(error) || error instanceof VoidError) && !isAsSigned(this.tx)) {
+        const advice =
+          "it was altered or signed for another network, so look for the original before you sign a new one";
+        throw new UndecidedError(this.tx.id, new Error("its signatures do not hold"), advice);
+      }
       this.#hasExpired = error instanceof ExpiredError;
       if (isFinal(error)) this.#failure.abort();
       throw error;
@@ -161,15 +168,12 @@ export class Dispatch {
     // A node of another network finds every signature bad.
     if (refusal.code === "bad_signature") await checkServes(attempt, this.history.domain);
     this.#refusals.set(attempt.service, refusal);
-    for (const earlier of this.#unanswered) if (earlier.service === attempt.service) this.#unanswered.delete(earlier);
   }
 
   async #awaitAhead(signal: AbortSignal): Promise<void> {
     if (this.#isAhead || signal.aborted) return;
-    await new Promise<void>((resume) => {
-      this.#followers.add(resume);
-      signal.addEventListener("abort", () => resume(), { once: true });
-    });
+    // The caller looks at the signal itself.
+    await untilAborted(new Promise<void>((resume) => this.#followers.add(resume)), signal).catch(() => {});
   }
 
   #letFollowersGo(): void {
@@ -269,11 +273,12 @@ export class Dispatch {
   async #searchFrom(first: number, id: string, signal?: AbortSignal, last?: number): Promise<Finding> {
     for (let height = first; height <= (last ?? height); ) {
       const from = height;
-      const blocks = await this.nodes.askOnce(async (attempt) => {
-        const page = await this.history.blocks(attempt, from, { last });
-        if (page.length > 0) return page;
+      const { blocks, attempt } = await this.nodes.askOnce(async (attempt) => {
+        const blocks = await this.history.blocks(attempt, from, { last });
+        if (blocks.length > 0) return { blocks, attempt };
         throw new Error("it has no block that is later than the expiry");
       }, signal);
+      if (this.history.stopsShort(blocks)) this.nodes.moveOn(attempt);
       for (const block of blocks) {
         if (parseTime(block.header.time) > expiryOf(id)) return "expired";
         // A result starts with its transaction's id.

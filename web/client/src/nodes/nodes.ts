@@ -217,8 +217,8 @@ export class Nodes {
         slowWaitMs *= 2;
         askNext();
       };
-      const askAt = (place: number, onFailure?: (cause: unknown) => void, onHeader?: () => void) => {
-        const options = { ...pacedOptions(stopper.signal, (ageMs) => arrived(place, ageMs)), onHeader };
+      const askAt = (place: number, onFailure?: (cause: unknown) => void) => {
+        const options = pacedOptions(stopper.signal, (ageMs) => arrived(place, ageMs));
         read({ service: this.#serviceAt(services, place), options }).then(
           (value) => resolve({ place, value }),
           (cause: unknown) => {
@@ -238,15 +238,14 @@ export class Nodes {
         const place = first + asked++;
         askedAt = performance.now();
         clearTimeout(hedge);
+        // It runs on after an answer, since a false one can make its check wait for what no node has.
         hedge = setTimeout(widen, (pace.heldMs ?? 0) + hedgeMs);
-        // The time that an answer takes to verify is not the node's silence.
-        const onHeader = () => place === first + asked - 1 && clearTimeout(hedge);
         const onFailure = (cause: unknown) => {
           failed++;
           if (mayAskMore()) askNext();
           else if (failed === asked) reject(cause);
         };
-        askAt(place, onFailure, onHeader);
+        askAt(place, onFailure);
       };
       stopper.signal.addEventListener("abort", () => reject(stopper.signal.reason));
       signal?.addEventListener("abort", cancel);

@@ -1,11 +1,10 @@
-// Carries calls over fetch, and bounds their answers in time and in bytes.
+// Carries calls over fetch, and bounds their answers in time and in size.
 
+import type { DescMethod } from "@bufbuild/protobuf";
 import { Code, ConnectError, createContextKey, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { Gateway } from "./gateway.js";
-
-/** Is api.MaxResponseBytes in Go. */
-const mostAnswerBytes = 96 << 20;
+import { type Screen, screenFor } from "./screen.js";
 
 /** An answer that comes at least this fast is not late, up to the longest that any call may take. */
 const slowestBytesPerMs = 8;
@@ -18,7 +17,12 @@ const longestCallMs = 120_000;
 export const onArrival = createContextKey<((ageMs: number) => void) | undefined>(undefined);
 
 /** Returns a body that fails when a signal aborts. Node 20's own forgets the signal at a garbage collection. */
-function abortable(body: ReadableStream<Uint8Array>, signal: AbortSignal, count: (bytes: number) => void) {
+function abortable(
+  body: ReadableStream<Uint8Array>,
+  signal: AbortSignal,
+  screen: Screen,
+  count: (bytes: number) => void,
+) {
   const reader = body.getReader();
   return new ReadableStream<Uint8Array>({
     start(stream) {
@@ -31,6 +35,12 @@ function abortable(body: ReadableStream<Uint8Array>, signal: AbortSignal, count:
     },
     async pull(stream) {
       const { done, value } = await reader.read();
+      try {
+        screen(value);
+      } catch (refusal) {
+        reader.cancel().catch(() => {});
+        throw refusal;
+      }
       if (done) return stream.close();
       stream.enqueue(value);
       count(value.length);
@@ -41,7 +51,7 @@ function abortable(body: ReadableStream<Uint8Array>, signal: AbortSignal, count:
 /** Returns the transport to the node at a URL. */
 export function transportTo(nodeUrl: string, fetch?: typeof globalThis.fetch): Transport {
   const gateway = new Gateway(nodeUrl);
-  const counting = (count: (bytes: number) => void) =>
+  const counting = (method: DescMethod, count: (bytes: number) => void) =>
     createConnectTransport({
       baseUrl: gateway.baseUrl,
       useBinaryFormat: true,
@@ -49,21 +59,19 @@ export function transportTo(nodeUrl: string, fetch?: typeof globalThis.fetch): T
         gateway.pass(given, async (init) => {
           const response = await (fetch ?? globalThis.fetch)(url, init);
           if (!response.body || !init.signal) return response;
-          return new Response(abortable(response.body, init.signal, count), response);
+          return new Response(abortable(response.body, init.signal, screenFor(method, response), count), response);
         }),
     });
   return {
-    stream: counting(() => {}).stream,
+    stream: (method, ...call) => counting(method, () => {}).stream(method, ...call),
     async unary(method, signal, timeoutMs, header, input, values) {
       const [started, stopper, arrived] = [performance.now(), new AbortController(), values?.get(onArrival)];
       const cancel = () => stopper.abort(signal?.reason);
       const giveUp = () => stopper.abort(new ConnectError("the operation timed out", Code.DeadlineExceeded));
       const isPaced = arrived && timeoutMs;
       let timer = isPaced ? setTimeout(giveUp, timeoutMs) : undefined;
-      let [size, dueMs] = [0, timeoutMs ?? 0];
+      let dueMs = timeoutMs ?? 0;
       const count = (bytes: number) => {
-        size += bytes;
-        if (size > mostAnswerBytes) stopper.abort(new ConnectError("its answer is too large", Code.ResourceExhausted));
         if (!isPaced || stopper.signal.aborted) return;
         const ageMs = performance.now() - started;
         // Time cannot be saved up, so a link that dies is still left after one timeout.
@@ -75,7 +83,13 @@ export function transportTo(nodeUrl: string, fetch?: typeof globalThis.fetch): T
       if (signal?.aborted) cancel();
       signal?.addEventListener("abort", cancel);
       try {
-        return await counting(count).unary(method, stopper.signal, isPaced ? longestCallMs : timeoutMs, header, input);
+        return await counting(method, count).unary(
+          method,
+          stopper.signal,
+          isPaced ? longestCallMs : timeoutMs,
+          header,
+          input,
+        );
       } finally {
         stopper.abort();
         clearTimeout(timer);

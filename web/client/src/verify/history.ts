@@ -1,7 +1,7 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import type { Domain, SignedHeader } from "../chain/header.js";
 import { ResultTree } from "../chain/result.js";
-import { parseTime } from "../chain/time.js";
+import { isOldMs, parseTime } from "../chain/time.js";
 import type { CertifiedHeader, Genesis } from "../gen/harbor/v1/chain_pb.js";
 import { type Attempt, callTimeoutMs, type Nodes, waitMs } from "../nodes/nodes.js";
 import { hashGenesis, required } from "./messages.js";
@@ -130,8 +130,9 @@ export class History {
   /** Returns the height of the first block that is not before a time. Its parent proves that. */
   async firstSince(attempt: Attempt, sinceMs: number): Promise<number> {
     const { block } = await attempt.service.getHeader({ sinceMs: BigInt(Math.max(sinceMs, 1)) }, attempt.options);
-    const { height } = (await this.believe(attempt, block)).header;
-    if (height > 1 && parseTime((await this.header(attempt, height - 1)).header.time) >= sinceMs) {
+    const { height, time } = (await this.believe(attempt, block)).header;
+    const parent = height > 1 && (await this.header(attempt, height - 1)).header;
+    if (parseTime(time) < sinceMs || (parent && parseTime(parent.time) >= sinceMs)) {
       throw new Error(`it falsely named block ${height} as the first since a time`);
     }
     return height;
@@ -151,6 +152,12 @@ export class History {
       blocks.push({ ...signed, results, tree });
     }
     return blocks;
+  }
+
+  /** Reports whether another node might have given more. One that hands out true blocks one by one never fails. */
+  stopsShort(page: readonly Block[]): boolean {
+    const end = page.at(-1)?.header;
+    return !end || (page.length < pageBlocks && (end.height < this.highest || isOldMs(parseTime(end.time))));
   }
 
   /**

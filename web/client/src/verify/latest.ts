@@ -1,19 +1,15 @@
 // A plain read of a ledger's latest header. It proves no freshness: standing/ does that.
 
 import type { Header, SignedHeader } from "../chain/header.js";
-import { parseTime } from "../chain/time.js";
+import { isOldMs, parseTime } from "../chain/time.js";
 import type { Attempt } from "../nodes/nodes.js";
 import { briefly } from "../nodes/waiting.js";
 import type { Source } from "./history.js";
 
-const oldAfterMs = 5000;
 const mostNodes = 8;
 
-/** Says whether a block is worth a second look. The clock may be wrong, so nothing else may follow from this. */
-export const looksOld = ({ time }: Header, afterMs = oldAfterMs) => isOldMs(parseTime(time), afterMs);
-
-/** Is `looksOld` for a block's time. */
-export const isOldMs = (timeMs: number, afterMs = oldAfterMs) => Math.abs(Date.now() - timeMs) > afterMs;
+/** Is `isOldMs` for a header. */
+export const looksOld = ({ time }: Header, afterMs?: number) => isOldMs(parseTime(time), afterMs);
 
 /** Returns a header no older than any seen. If that looks old, more nodes get a moment to show a later one. */
 export async function latestHeader({ nodes, history }: Source, signal?: AbortSignal): Promise<SignedHeader> {

@@ -1,15 +1,15 @@
 // Links from a header that is believed down to an old one, by the same rules as the Go client.
 
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { Reader } from "../chain/codec.js";
 import { hashOf } from "../chain/hash.js";
-import { provenEntries } from "../chain/state.js";
+import { PartialState } from "../chain/state.js";
 import type { Attempt } from "../nodes/nodes.js";
 
 const milestoneEvery = 1024;
 const maxAncestors = 512;
 const cachedLinks = 16_384;
-const milestonePrefix = bytesToHex(utf8ToBytes("l/milestones/"));
+const milestonePrefix = utf8ToBytes("l/milestones/");
 
 /** A height and the hash that its header is proven to have. */
 export interface Link {
@@ -17,14 +17,13 @@ export interface Link {
   hash: string;
 }
 
-/** Returns the first milestone from a height on that a proof of state shows. */
+/** Returns the first milestone from a height on. It throws if the proof leaves that out. */
 export function milestoneIn(root: string, proof: Uint8Array, from: number): Link | undefined {
-  for (const { key, value } of provenEntries(root, proof)) {
-    const name = bytesToHex(key);
-    const height = name.startsWith(milestonePrefix) ? Number.parseInt(name.slice(milestonePrefix.length), 16) : -1;
-    if (height >= from) return { height, hash: bytesToHex(value) };
-  }
-  return undefined;
+  const start = concatBytes(milestonePrefix, hexToBytes(from.toString(16).padStart(16, "0")));
+  const found = new PartialState(root, proof).seek(milestonePrefix, start);
+  if (!found) return undefined;
+  const height = Number.parseInt(bytesToHex(found.key.subarray(milestonePrefix.length)), 16);
+  return { height, hash: bytesToHex(found.value) };
 }
 
 /** Checks that an encoded header is a link's own, and returns the link below it. */

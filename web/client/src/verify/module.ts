@@ -95,13 +95,16 @@ export class ModuleQueries {
   /** It asks one node at a time, since several copies of so large a file would only share the link. */
   async #fetch(hash: string): Promise<Uint8Array> {
     const { nodes, name } = this.#source;
-    for (let left = nodes.count; ; left--) {
+    const deadline = performance.now() + nodes.patienceMs;
+    for (let tries = 1; ; tries++) {
       const attempt = nodes.attempt();
       try {
         return await download(attempt, hash);
       } catch (cause) {
         nodes.moveOn(attempt);
-        if (left <= 1) throw new UnreachableError(`no node of ${name} served its module: ${cause}`, { cause });
+        if (tries >= nodes.count && performance.now() > deadline)
+          throw new UnreachableError(`no node of ${name} served its module: ${cause}`, { cause });
+        await nodes.pauseAfter(tries);
       }
     }
   }
