@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"harbor/client/internal/nodes"
@@ -16,12 +17,13 @@ func (r *eventReader) findEnd(ctx context.Context) error {
 		}
 	}
 	switch {
-	case r.isEnd, r.filter.Follow && r.fate.Successor == nil:
+	case r.isEnd:
 		return nil
+	case r.filter.Follow && r.fate.Successor == nil:
+		return r.placeFollower(ctx)
 	case r.last == 0:
 		// This only gives the reader something to do while the proof is on its way.
-		_, _ = nodes.Briefly(ctx, func(ctx context.Context) (*Header, error) { return r.ledger.verifier.Header(ctx, 0) })
-		r.last = r.highestGiven()
+		r.last = r.glimpseNewest(ctx)
 	}
 	switch {
 	case r.filter.After.Height <= r.last:
@@ -30,6 +32,12 @@ func (r *eventReader) findEnd(ctx context.Context) error {
 		return r.findUnnamedHandover(ctx)
 	}
 	return r.awaitEnd(ctx)
+}
+
+// glimpseNewest is highestGiven, once the nodes have had a moment to show their newest block.
+func (r *eventReader) glimpseNewest(ctx context.Context) uint64 {
+	_, _ = nodes.Briefly(ctx, func(ctx context.Context) (*Header, error) { return r.ledger.verifier.Header(ctx, 0) })
+	return r.highestGiven()
 }
 
 // highestGiven returns the highest block that a node has given in this run, also if it has been undone.
@@ -50,18 +58,26 @@ func (r *eventReader) awaitEnd(ctx context.Context) error {
 	if r.isEnd || r.fate.Successor != nil {
 		return r.findEnd(ctx)
 	}
-	end, err := r.inquiry.Reach(ctx)
+	last, err := r.checkReached(ctx, r.inquiry)
+	if err == nil {
+		r.last, r.isEnd = last, true
+	}
+	return err
+}
+
+// checkReached returns the newest block that an inquiry proves, unless the cursor is past it.
+func (r *eventReader) checkReached(ctx context.Context, inquiry *standing.Inquiry) (uint64, error) {
+	end, err := inquiry.Reach(ctx)
 	switch isPast := r.filter.After.isPast(max(end.Height, r.highestGiven())); {
 	case err != nil:
-		return fmt.Errorf("there may be more events after %v, since %w", r.filter.After, err)
+		return 0, fmt.Errorf("there may be more events after %v, since %w", r.filter.After, err)
 	case isPast && end.Unproven:
-		return fmt.Errorf("%w: no node of %v gave a block after %d, and cursor %v is later", ErrUnknownStanding, r.ledger, end.Height, r.filter.After)
+		return 0, fmt.Errorf("%w: no node of %v gave a block after %d, and cursor %v is later", ErrUnknownStanding, r.ledger, end.Height, r.filter.After)
 	case isPast:
 		// Saying nothing would let an exchange with another network's cursor miss every deposit.
-		return fmt.Errorf("cursor %v is past the newest block of %s, %d; check that it is this ledger's", r.filter.After, r.ledger.name, end.Height)
+		return 0, fmt.Errorf("cursor %v is past the newest block of %s, %d; check that it is this ledger's", r.filter.After, r.ledger.name, end.Height)
 	}
-	r.last, r.isEnd = end.Height, true
-	return nil
+	return end.Height, nil
 }
 
 // findUnnamedHandover finds the last block before a takeover under version 2 of the rules, which names none. No
@@ -107,15 +123,18 @@ func (r *eventReader) take(fate standing.Fate, unknown error) error {
 	return nil
 }
 
+// ErrCursorUndone means that a cursor is past the last block that counts.
+var ErrCursorUndone = errors.New("what followed was undone")
+
 // endAt takes the last block that counts.
 func (r *eventReader) endAt(last uint64) error {
 	if r.last, r.isEnd = last, true; !r.filter.After.isPast(last) {
 		return nil
 	}
 	if s := r.fate.Successor; s != nil {
-		return fmt.Errorf("cursor %v is past block %d, from which ledger %d took over %v, so what followed was undone; settle that, and go on from 0:0@%[3]d",
-			r.filter.After, last, s.ID, r.ledger)
+		return fmt.Errorf("cursor %v is past block %d, from which ledger %d took over %v, so %w; settle that, and go on from 0:0@%[3]d",
+			r.filter.After, last, s.ID, r.ledger, ErrCursorUndone)
 	}
-	return fmt.Errorf("cursor %v is past block %d, at which %v has ended, so what followed was undone; settle that, and go on from %v",
-		r.filter.After, last, r.ledger, cursorOn(r.ledger.domain.Ledger, last+1, 0))
+	return fmt.Errorf("cursor %v is past block %d, at which %v has ended, so %w; settle that, and go on from %v",
+		r.filter.After, last, r.ledger, ErrCursorUndone, cursorOn(r.ledger.domain.Ledger, last+1, 0))
 }

@@ -61,8 +61,9 @@ type eventReader struct {
 // A stay is what a reader has learned of the ledger that it is on.
 type stay struct {
 	ledger *Ledger
-	// inquiry began when the reader came. A follower has none.
-	inquiry *standing.Inquiry
+	// inquiry began when the reader came. A follower's began when no node had the block at silentAt.
+	inquiry  *standing.Inquiry
+	silentAt uint64
 	// fate is nil until one is proven. A reader of one ledger leaves it empty.
 	fate *standing.Fate
 	// last is a block that is known to be final. With isEnd, the reader needs none after it.
@@ -70,6 +71,8 @@ type stay struct {
 	isEnd bool
 	// hasSought means that the reader has passed over the blocks before its period.
 	hasSought bool
+	// isPlaced means that the ledger is known to have reached a follower's first cursor.
+	isPlaced bool
 }
 
 func (r *eventReader) start(ctx context.Context, asked *Ledger) error {
@@ -244,6 +247,9 @@ func (r *eventReader) endure(ctx context.Context, err error) error {
 	}
 	if passed := r.checkName(); passed != nil || !r.filter.Follow {
 		return cmp.Or(passed, err)
+	}
+	if err == nil {
+		err = r.checkSilence(ctx)
 	}
 	return r.pause(ctx, err)
 }

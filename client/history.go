@@ -148,7 +148,18 @@ func (r *historyReader) lastBefore(ctx context.Context, t chain.Time, newest uin
 		return newest, nil
 	}
 	first, err := firstAt(ctx, r.ledger, t, 1, newest)
-	return first - 1, err
+	if err != nil || first > newest {
+		return newest, err
+	}
+	// A node's word that it lacks a header cuts the search short, so the edge needs its proof from this side too.
+	header, err := r.ledger.verifier.WithUndone().Header(ctx, first)
+	if err == nil && header.Header.Time < t {
+		err = errors.New("some headers were denied; try again, or ask a node that keeps every block")
+	}
+	if err != nil {
+		return 0, fmt.Errorf("nothing proves which block of %v is the last before %v: %w", r.ledger, t, err)
+	}
+	return first - 1, nil
 }
 
 // opening returns the zero Entry if the first page will bring it.

@@ -1,10 +1,17 @@
 package client_test
 
 import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"harbor/api/harborv1"
 	"harbor/chain"
@@ -92,4 +99,27 @@ func TestAPeriodsOpeningBalanceIsProvenBeforeItIsGiven(t *testing.T) {
 		failure = err
 	}
 	require.ErrorContains(t, failure, "left something out")
+}
+
+func TestDeniedHeadersMoveNoEdgeOfAStatement(t *testing.T) {
+	w, at := newSparseHistory(t)
+	indexed := w.ServeIndexed("quill", 110)
+	denying := serveProxy(t, func(answer http.ResponseWriter, r *http.Request) string {
+		encoded, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(encoded))
+		var asked harborv1.GetHeaderRequest
+		if r.URL.Path != harborv1.LedgerServiceGetHeaderProcedure || proto.Unmarshal(encoded, &asked) != nil || asked.Height < 10 {
+			return indexed.URL
+		}
+		assert.NoError(t, connect.NewErrorWriter().Write(answer, r, connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))))
+		return ""
+	})
+	for _, period := range []client.Period{{Until: at(81)}, {Since: at(41)}} {
+		var failure error
+		for entries, err := range client.Statement(t.Context(), w.quill().At(denying), client.StatementRequest{Account: bob, Period: period}) {
+			require.Empty(t, entries, "%+v", period)
+			failure = err
+		}
+		require.ErrorContains(t, failure, "is the last before")
+	}
 }

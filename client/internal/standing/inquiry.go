@@ -56,6 +56,9 @@ func (r *result[T]) isOpen() bool {
 // Fate waits for the first witness that proves the ledger's fate.
 func (i *Inquiry) Fate(ctx context.Context) (Fate, error) { return i.fate.await(ctx) }
 
+// IsOver reports whether every method would answer at once.
+func (i *Inquiry) IsOver() bool { return !i.newest.isOpen() && !i.fate.isOpen() }
+
 // Standing waits for the ledger's standing. Without the provider, a ledger that has ended may show as stopped.
 func (i *Inquiry) Standing(ctx context.Context) (Standing, error) {
 	fate, _ := i.Fate(ctx)

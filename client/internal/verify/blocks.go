@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,6 +64,19 @@ func (b *Block) Result(index int) (chain.Result, error) {
 	return codec.Decode[chain.Result](b.Results[index])
 }
 
+// size counts the bytes of the transactions and results, which no node can pad.
+func (b *Block) size() (bytes int) {
+	for _, result := range b.Results {
+		bytes += len(result)
+	}
+	if b.Body != nil {
+		for _, tx := range b.Body.Txs {
+			bytes += len(tx)
+		}
+	}
+	return bytes
+}
+
 // A BlockRange asks for a page of blocks.
 type BlockRange struct {
 	// From is the first height. Count is the most to return, or 0 for a full page.
@@ -75,7 +89,7 @@ type BlockRange struct {
 }
 
 // Blocks returns consecutive blocks. The page may be short, and is empty if the node that answered
-// does not have From yet; the next call then asks another.
+// does not have From yet. Unless it seems to be all that there is, the next call then asks another.
 func (l *Ledger) Blocks(ctx context.Context, span BlockRange) ([]*Block, error) {
 	return l.askBlocks(ctx, span, false)
 }
@@ -94,10 +108,25 @@ func (l *Ledger) askBlocks(ctx context.Context, span BlockRange, mustHave bool) 
 		}
 		return l.verifyPage(ctx, request, page, checkpoint.Set)
 	})
-	if err == nil && len(blocks) == 0 {
+	if err == nil && l.stopsShort(blocks, cmp.Or(int(request.Count), api.MaxPageBlocks)) {
 		l.Pool.MoveOn()
 	}
 	return blocks, err
+}
+
+// stopsShort reports whether another node might have given more. One that hands out true blocks one by one never
+// fails, and so would keep its turn.
+func (l *Ledger) stopsShort(page []*Block, wanted int) bool {
+	if len(page) == 0 {
+		return true
+	}
+	size := 0
+	for _, block := range page {
+		size += block.size()
+	}
+	// Certificates, which are not counted here, may be most of a full page.
+	isFull, last := len(page) == wanted || size >= api.MaxPageBytes/4, &page[len(page)-1].Header
+	return !isFull && (last.Height < l.Seen() || !l.network.SeemsRecent(last.Time))
 }
 
 // verifyPage trusts the last header, and through the chain of hashes all before it, however much
