@@ -14,6 +14,7 @@ import (
 	"harbor/client"
 	"harbor/client/transfers"
 	"harbor/internal/host/console"
+	"harbor/internal/host/payouts"
 )
 
 func (p *program) payCommand() *cobra.Command {
@@ -24,7 +25,8 @@ func (p *program) payCommand() *cobra.Command {
 
 With --batch, pay each row of a table of accounts and amounts. Running the same file again from the
 same home finishes what was left, and pays nobody twice. A file that repeats a row of an earlier
-batch is refused, unless it has another --memo.`,
+batch is refused, unless it has another --memo. So is one with a row that the ledger shows as paid
+with that memo, as after the home was restored from a backup.`,
 		Example: `  harbor pay --ledger quill --from alice --to bob --amount 25
   harbor pay --ledger tessel --asset quill --from bob --to carol --amount 5
   harbor pay --ledger quill --from alice --batch payouts.csv`,
@@ -33,6 +35,9 @@ batch is refused, unless it has another --memo.`,
 	to, amount := command.Flags().String("to", "", "the `account` to pay: a key's name or an address"), new(uint64)
 	command.Flags().Var(number{amount, 1}, "amount", "how much to pay")
 	batch := command.Flags().String("batch", "", "pay each row of this CSV `file` of accounts and amounts")
+	var search payouts.Search
+	command.Flags().Func("search-since", "with --batch, search the ledger for earlier payments only from this `time`, such as the day on which the file was made", timeInto(&search.Since))
+	command.Flags().BoolVar(&search.TrustIndex, "trust-index", false, "with --batch, search by the index of your own --node, which is much faster")
 	single := []string{"to", "amount", "sign-only", "dry-run", "propose", "after", "expires-at"}
 	command.PreRun = func(command *cobra.Command, _ []string) {
 		if !command.Flags().Changed("batch") {
@@ -44,7 +49,7 @@ batch is refused, unless it has another --memo.`,
 			if i := slices.IndexFunc(single, command.Flags().Changed); i >= 0 {
 				return fmt.Errorf("--%s is for a single payment; leave it out with --batch", single[i])
 			}
-			return s.payBatch(command.Context(), *batch, *ledger, *asset)
+			return s.payBatch(command.Context(), *batch, *ledger, *asset, search)
 		}
 		recipient, err := p.Home.Account(*to)
 		if err != nil {

@@ -27,6 +27,7 @@ import (
 type batchRun struct {
 	*sending
 	path, asset string
+	search      payouts.Search
 	key         signedSender
 	ledger      *client.Ledger
 	pay         func(to chain.Address, amount uint64) chain.Operation
@@ -48,8 +49,8 @@ type batchReport struct {
 	Payments   []*payouts.Payment `json:"payments"`
 }
 
-func (s *sending) payBatch(ctx context.Context, path, ledger, asset string) (err error) {
-	r := &batchRun{sending: s, path: path, asset: asset}
+func (s *sending) payBatch(ctx context.Context, path, ledger, asset string, search payouts.Search) (err error) {
+	r := &batchRun{sending: s, path: path, asset: asset, search: search}
 	if err := r.prepare(ctx, ledger); err != nil {
 		return err
 	}
@@ -156,6 +157,11 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 		return nil
 	}
 	if err := r.batch.CheckOverlap(ctx, c, r.ledger); err != nil {
+		return err
+	}
+	if err := r.batch.CheckLedger(ctx, r.ledger, r.search, func(reached chain.Time) {
+		r.p.Progress("No row may be paid twice, so %v is being searched for earlier payments, now up to %v. --search-since shortens that.", r.ledger, reached)
+	}); err != nil {
 		return err
 	}
 	status, err := r.ledger.Status(ctx)

@@ -14,4 +14,4 @@ The search for the same mistake found one more. A run that was killed between it
 
 **Cost.** One more flush for each 8,192 rows.
 
-**What remains.** A folder with part of its journal and neither other file reads as an older copy of the folder, which cannot be noticed.
+**What remains.** A folder with part of its journal and neither other file reads as an older copy of the folder, which only [a search of the ledger](bug-restored-home-pays-batch-twice.md) notices.

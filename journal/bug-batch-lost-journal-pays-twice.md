@@ -31,4 +31,4 @@ A home without the folder, or one restored from before the run, has the same byt
 | Keep each paid row in the ledger's state | That is another kind of transaction, with state that grows for ever, and no ledger of today's releases has it |
 | Keep another copy in the home | It is lost with the home, or restored with it |
 
-The README lists this among the limits by design.
+That judgement was wrong, since by default no node prunes. [The ledger is now searched](bug-restored-home-pays-batch-twice.md).

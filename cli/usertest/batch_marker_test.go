@@ -1,6 +1,7 @@
 package usertest
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -25,4 +26,16 @@ func TestARefusedRunOfAFinishedBatchLeavesItsPathFree(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("ann,11\n"), 0o600))
 	sh.run("pay --ledger heir --from alice --batch", path)
 	require.EqualValues(t, 21, sh.balance("ann", "heir"))
+}
+
+func TestARestoredHomePaysNoBatchAgain(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--validators 1 --consumers 0")
+	sh.run("keys new payee")
+	const pay = "pay --ledger provider --from alice --memo january --batch"
+	path := sh.file("payee,100\n")
+	sh.run(pay, path)
+	require.NoError(t, errors.Join(os.RemoveAll(sh.home.Path("batches")), os.RemoveAll(sh.home.Path("outlays"))))
+	sh.refuse("has paid 1 of these rows", pay, path)
+	require.EqualValues(t, 100, sh.json("balance payee --ledger provider")["balance"])
 }

@@ -114,6 +114,7 @@ func (k *comparison) with(ctx context.Context, path string) error {
 		tx := payment.Tx
 		// An earlier release let this batch begin after that payment, so its row is meant again.
 		if k.label.isUnchecked && other.isUnchecked && tx.ID.Expiry() < k.record.firstExpiry {
+			k.meantAgain[tx.ID] = true
 			continue
 		}
 		p, currency, err := k.rowPaidBy(payment, currencyOf)

@@ -102,6 +102,8 @@ type Batch struct {
 	record *record
 	// signed has the transactions of this run.
 	signed map[chain.TxID]bool
+	// meantAgain has the transactions of other batches that an earlier release let this one repeat.
+	meantAgain map[chain.TxID]bool
 	// unchecked has the ledgers of which this run could not learn what a takeover has undone.
 	unchecked []chain.LedgerID
 }
@@ -110,7 +112,7 @@ type Batch struct {
 // the same group, it calls waiting, and waits. The caller closes the batch.
 func Open(ctx context.Context, h home.Home, order Order, waiting func()) (_ *Batch, err error) {
 	order.Payments = slices.Clone(order.Payments)
-	b := &Batch{Name: order.name(), order: order, folder: h.Path("batches"), signed: map[chain.TxID]bool{}}
+	b := &Batch{Name: order.name(), order: order, folder: h.Path("batches"), signed: map[chain.TxID]bool{}, meantAgain: map[chain.TxID]bool{}}
 	for i := range order.Payments {
 		p := &order.Payments[i]
 		p.place, p.Status, b.Payments = i, StatusUnsent, append(b.Payments, p)
@@ -216,7 +218,7 @@ const (
 	mostTries = 3
 )
 
-// Pay makes each unpaid payment, after Settle and CheckOverlap have succeeded. One that fails is left for another run. It calls progress after each group.
+// Pay makes each unpaid payment, after Settle, CheckOverlap and CheckLedger have succeeded. One that fails is left for another run. It calls progress after each group.
 func (b *Batch) Pay(ctx context.Context, ledger *client.Ledger, sign func(*Payment) (*chain.Tx, error), progress func()) error {
 	err := b.payDue(ctx, ledger, sign, progress)
 	// The process may have been suspended for as long as a takeover takes.

@@ -49,12 +49,7 @@ const (
 // openRecord returns a batch's record and its notes, once no other process has it open.
 func openRecord(ctx context.Context, path string) (_ *record, _ []note, err error) {
 	r := &record{sentPath: filepath.Join(path, sentFile)}
-	for r.dir, err = disk.OpenDir(path); errors.Is(err, disk.ErrLocked); r.dir, err = disk.OpenDir(path) {
-		if !sleep.For(ctx, lockPoll) {
-			return nil, nil, context.Cause(ctx)
-		}
-	}
-	if err != nil {
+	if r.dir, err = awaitDir(ctx, path); err != nil {
 		return nil, nil, err
 	}
 	var texts [][]byte
@@ -66,6 +61,18 @@ func openRecord(ctx context.Context, path string) (_ *record, _ []note, err erro
 		return nil, nil, errors.Join(err, r.close())
 	}
 	return r, notes, nil
+}
+
+// awaitDir opens a folder, once no other process has it open.
+func awaitDir(ctx context.Context, path string) (*disk.Dir, error) {
+	for {
+		if dir, err := disk.OpenDir(path); !errors.Is(err, disk.ErrLocked) {
+			return dir, err
+		}
+		if !sleep.For(ctx, lockPoll) {
+			return nil, context.Cause(ctx)
+		}
+	}
 }
 
 func parseNotes(path string, texts [][]byte) ([]note, error) {

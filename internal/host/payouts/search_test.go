@@ -1,0 +1,123 @@
+package payouts
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/app"
+	"harbor/apps/payments"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/host/home"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server/servertest"
+)
+
+func connect(t *testing.T, n *servertest.Network, ports map[string]*servertest.Port) *client.Client {
+	profile := client.Profile{Network: n.Checkpoint().Network, Checkpoint: n.Checkpoint(), Providers: []string{n.Serve("provider").URL}, URLs: map[string][]string{}}
+	for name, port := range ports {
+		profile.URLs[name] = []string{port.URL}
+	}
+	c, err := client.New(profile, client.Options{Patience: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+// payBob makes a payment of which no home has a record, and returns its time.
+func payBob(n *servertest.Network, amount uint64) (at chain.Time) {
+	n.Edit(func(n *ledgertest.Network) {
+		n.Consumer("quill").Send("alice", payments.Pay.With(payments.Payment{To: bob, Amount: amount}))
+		n.Step()
+		at = n.Consumer("quill").Head().Time
+		n.Step()
+	})
+	return at
+}
+
+// checkLedger also returns the rows that it found to be paid.
+func checkLedger(t *testing.T, h home.Home, order Order, ledger *client.Ledger, search Search) (paid []int, err error) {
+	b, err := Open(t.Context(), h, order, nil)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, b.Close()) }()
+	err = b.CheckLedger(t.Context(), ledger, search, func(chain.Time) {})
+	for _, p := range b.Payments {
+		if p.IsPaid() {
+			paid = append(paid, p.Row)
+		}
+	}
+	return paid, err
+}
+
+func TestARowThatOnlyTheLedgerKnowsToBePaidIsRefused(t *testing.T) {
+	n := servertest.New(t, time.Hour)
+	quill := connect(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
+	h, backup, order := home.Home(t.TempDir()), home.Home(t.TempDir()), toBob(n.Checkpoint().Network, 1, 2, 2)
+	payBob(n, 9)
+	_, err := checkLedger(t, h, order, quill, Search{})
+	require.NoError(t, err)
+	require.NoError(t, os.CopyFS(string(backup), os.DirFS(string(h))))
+	paidAt := payBob(n, 2)
+
+	for _, change := range []func(*Order){func(o *Order) { o.Memo = "March" }, func(o *Order) { o.Asset = 0 }, func(o *Order) { o.From = bob }} {
+		other := order
+		change(&other)
+		_, err = checkLedger(t, h, other, quill, Search{})
+		require.NoError(t, err)
+	}
+	// The first has read past the payment for another batch, the second has not, and the third has read nothing.
+	for _, payer := range []home.Home{h, backup, home.Home(t.TempDir())} {
+		paid, err := checkLedger(t, payer, order, quill, Search{})
+		require.ErrorIs(t, err, ErrOverlap)
+		require.Equal(t, []int{2}, paid, "one payment stands for one row")
+	}
+	_, err = checkLedger(t, h, order, quill, Search{Since: paidAt})
+	require.ErrorIs(t, err, ErrOverlap)
+	_, err = checkLedger(t, h, order, quill, Search{Since: paidAt + 1})
+	require.NoError(t, err)
+}
+
+func TestPrunedBlocksDoNotPassForBlocksWithoutPayments(t *testing.T) {
+	n := servertest.New(t, time.Hour)
+	payBob(n, 1)
+	n.Edit(func(n *ledgertest.Network) { n.Run(10 * chain.Minute) })
+	later := payBob(n, 9)
+	pruning := n.Serve("quill")
+	require.NoError(t, pruning.Blocks().Prune(550))
+	quill := connect(t, n, map[string]*servertest.Port{"quill": pruning}).Open("quill", 1, 1)
+	h, order := home.Home(t.TempDir()), toBob(n.Checkpoint().Network, 1)
+	_, err := checkLedger(t, h, order, quill, Search{Since: later})
+	require.NoError(t, err)
+	_, err = checkLedger(t, h, order, quill, Search{})
+	require.ErrorIs(t, err, client.ErrPruned)
+}
+
+func TestASuccessorCountsOnlyThePaymentsThatItTookOver(t *testing.T) {
+	n := servertest.NewOf(t, ledgertest.Config{Start: chain.TimeOf(time.Now().Add(-time.Hour)), Consumers: []string{"quill"}})
+	ports := map[string]*servertest.Port{"quill": n.Serve("quill")}
+	h, order := home.Home(t.TempDir()), toBob(n.Checkpoint().Network, 1, 2)
+	payBob(n, 1)
+	var launchHeir func()
+	n.Edit(func(n *ledgertest.Network) {
+		quill := n.Consumer("quill")
+		quill.Cut = true
+		launch := n.NewSuccessor("heir", quill)
+		launchHeir = func() { retire(n, quill); n.LaunchAs(launch); n.Step() }
+	})
+	payBob(n, 2)
+	paid, _ := checkLedger(t, h, order, connect(t, n, ports).Open("quill", 1, 1), Search{})
+	require.Equal(t, []int{1, 2}, paid)
+
+	n.Edit(func(*ledgertest.Network) { launchHeir() })
+	ports["heir"] = n.Serve("heir")
+	heir := connect(t, n, ports).Open("heir", 2, 2)
+	held, err := client.Query(t.Context(), heir, app.Balance, app.BalanceRequest{Account: bob})
+	require.NoError(t, err)
+	require.EqualValues(t, ledgertest.Funds+1, held.Value)
+	paid, err = checkLedger(t, h, order, heir, Search{})
+	require.ErrorIs(t, err, ErrOverlap)
+	require.Equal(t, []int{1}, paid)
+}
