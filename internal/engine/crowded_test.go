@@ -12,7 +12,11 @@ import (
 func TestALongQueueStaysWithALateLeaderUntilItsNodeSkips(t *testing.T) {
 	for waiting, turnsEarly := range map[int]bool{5: true, 8000: false} {
 		c := newCluster(t, 4)
-		late, next := c.leaderOf(0), c.leaderOf(1)
+		// One that also leads the following block is rightly sent transactions for that.
+		for c.leaderOf(1) == c.leaderAt(c.members[0].Head().Height+2) {
+			c.reach(c.members[0].Head().Height + 1)
+		}
+		height, late, next := c.members[0].Head().Height+1, c.leaderOf(0), c.leaderOf(1)
 		entry := c.anyBut(late, next)
 		counts := entry.countForwards()
 		c.alsoLose(func(l letter, m *wire.Message) bool {
@@ -21,7 +25,7 @@ func TestALongQueueStaysWithALateLeaderUntilItsNodeSkips(t *testing.T) {
 		entry.take(c.payments(waiting)...)
 		c.until(func() bool { return counts[next.index] > 0 || entry.isCasting(chain.KindSkip) })
 		require.Equal(t, turnsEarly, !entry.isCasting(chain.KindSkip))
-		require.Positive(t, c.txsIn(4))
+		require.Positive(t, c.txsIn(height))
 	}
 }
 

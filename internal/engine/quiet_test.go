@@ -26,7 +26,8 @@ func TestAValidatorThatWasNotNeededForASkipIsNotTakenForDead(t *testing.T) {
 		if m.Forward != nil && l.to == bystander.index {
 			forwarded += len(m.Forward.Txs)
 		}
-		return l.from == bystander.index && m.Status == nil || m.Status != nil && m.Status.Ask
+		// A bystander that collects skips passes their certificate on, and others count on that.
+		return l.from == bystander.index && m.Status == nil && (m.Certificate == nil || m.Certificate.Kind != chain.KindSkip) || m.Status != nil && m.Status.Ask
 	}
 	c.now++
 	skip := chain.Statement{Kind: chain.KindSkip, Position: chain.Position{Height: height}}

@@ -152,6 +152,8 @@ func TestAValidatorThatStillWaitsJoinsAThirdThatACollectorShowsIt(t *testing.T) 
 	c.slow, c.loses = true, func(letter, *wire.Message) bool { return true }
 	collector, waiting := c.leaderOf(2), c.anyBut(c.leadersUpTo(5)...)
 	c.skipTo(at)
+	// Skips of the round before may still be on their way.
+	c.pass(0)
 	for _, from := range slices.DeleteFunc(c.allBut(collector), func(index int) bool { return index == waiting.index })[:5] {
 		require.NoError(t, collector.hear(from, &wire.Message{Vote: &wire.Vote{Vote: c.vote(from, chain.Statement{Kind: chain.KindSkip, Position: at})}}))
 	}

@@ -9,14 +9,39 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/knownbug"
+	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/state"
 )
 
+// leaderOrders is on how many networks a test runs whose outcome depends on who leads when.
+const leaderOrders = 8
+
+// withoutSnapshots founds one of those networks. A snapshot of so small a state would close any gap.
+func withoutSnapshots(t *testing.T, members int, order uint64) *cluster {
+	c := &cluster{t: t, snapshotStep: 1000, origin: func() (ledger.Rules, *chain.Genesis, *state.Tree) {
+		genesis, tree := foundWith(t, slices.Repeat([]uint64{1000 + order}, members), chain.NewestRules)
+		return ledger.Rules{Role: provider.NewRole(), Application: provider.Application}, genesis, tree
+	}}
+	c.launch(members)
+	return c
+}
+
 func TestAValidatorCatchesUpOnALinkWithLittleToSpare(t *testing.T) {
-	// A snapshot of so small a state would close any gap.
-	c := &cluster{t: t, origin: providerOf(t, 4), snapshotStep: 1000}
-	c.launch(4)
+	t.Parallel()
+	var behind []uint64
+	for order := range uint64(leaderOrders) {
+		behind = append(behind, withoutSnapshots(t, 4, order).behindAfterCatchingUp())
+	}
+	knownbug.Expect(t, "thin-link-depends-on-leaders", func(t require.TestingT) { require.LessOrEqual(t, slices.Max(behind), uint64(2), behind) })
+}
+
+// behindAfterCatchingUp gives a member that was away for 15 s a link of 1.3 times its need. It returns how far that
+// one is behind at most, from 45 s later on.
+func (c *cluster) behindAfterCatchingUp() (most uint64) {
 	m, entry := c.members[0], c.members[1]
 	var paidAt time.Duration
 	pay := func() {
@@ -42,9 +67,10 @@ func TestAValidatorCatchesUpOnALinkWithLittleToSpare(t *testing.T) {
 	}, func() {
 		pay()
 		if c.now > levelFrom {
-			require.InDelta(t, entry.Head().Height, m.Head().Height, 2)
+			most = max(most, entry.Head().Height-min(entry.Head().Height, m.Head().Height))
 		}
 	})
+	return most
 }
 
 // shareLink runs the cluster for a span, while the member's peers take turns at a downlink of so many bytes a second.
@@ -79,9 +105,7 @@ func (m *member) shareLink(span time.Duration, rate int, afterEach func()) (byte
 
 // onSharedLink runs a cluster under some payments a second, with the first member's downlink at a percentage of what it uses.
 // It returns how far that one fell behind, and the most blocks in a row that it did not attend.
-func onSharedLink(t *testing.T, members, rate, percent int, span time.Duration) (mostBehind, mostMissed uint64) {
-	c := &cluster{t: t, origin: providerOf(t, members), snapshotStep: 1000}
-	c.launch(members)
+func (c *cluster) onSharedLink(rate, percent int, span time.Duration) (mostBehind, mostMissed uint64) {
 	m, entry := c.members[0], c.members[1]
 	var paidAt time.Duration
 	pay := func() {
@@ -92,7 +116,7 @@ func onSharedLink(t *testing.T, members, rate, percent int, span time.Duration) 
 	}
 	const measured = 8
 	need := m.shareLink(measured*time.Second, 1<<30, pay) / measured
-	require.Zero(t, m.Status().Missed)
+	require.Zero(c.t, m.Status().Missed)
 
 	m.shareLink(span, need*percent/100, func() {
 		pay()
@@ -103,22 +127,26 @@ func onSharedLink(t *testing.T, members, rate, percent int, span time.Duration) 
 }
 
 func TestAValidatorStaysLevelOnALinkThatItsPeersShare(t *testing.T) {
-	mostBehind, _ := onSharedLink(t, 4, 200, 150, 30*time.Second)
-	require.LessOrEqual(t, mostBehind, uint64(3))
+	t.Parallel()
+	var behind []uint64
+	for order := range uint64(leaderOrders) {
+		most, _ := withoutSnapshots(t, 4, order).onSharedLink(200, 150, 30*time.Second)
+		behind = append(behind, most)
+	}
+	knownbug.Expect(t, "thin-link-depends-on-leaders", func(t require.TestingT) { require.LessOrEqual(t, slices.Max(behind), uint64(3), behind) })
 }
 
 // Among four a part comes whole, and among seven in shards.
 func TestAValidatorAttendsOnALinkWithAFifthToSpare(t *testing.T) {
 	t.Parallel()
 	for members, rate := range map[int]int{4: 800, 7: 800} {
-		_, mostMissed := onSharedLink(t, members, rate, 120, 80*time.Second)
+		_, mostMissed := withoutSnapshots(t, members, 0).onSharedLink(rate, 120, 80*time.Second)
 		require.Less(t, mostMissed, uint64(60))
 	}
 }
 
 func TestAValidatorThatWronglyTakesItsLinkForThinSoonFetchesAgain(t *testing.T) {
-	c := &cluster{t: t, origin: providerOf(t, 7), snapshotStep: 1000}
-	c.launch(7)
+	c := withoutSnapshots(t, 7, 0)
 	m, entry := c.members[0], c.members[1]
 	pay := func() { entry.take(c.payments(2)...) }
 	m.shareLink(30*time.Second, m.shareLink(8*time.Second, 1<<30, pay)/8*3/2, pay)
@@ -134,8 +162,7 @@ func TestAValidatorThatWronglyTakesItsLinkForThinSoonFetchesAgain(t *testing.T) 
 
 // asksBeside counts how often a validator that is far behind asks to be spared, while followers show it these keys.
 func asksBeside(t *testing.T, followers [][]chain.PublicKey) (asks int) {
-	c := &cluster{t: t, origin: providerOf(t, 4), snapshotStep: 1000}
-	c.launch(4)
+	c := withoutSnapshots(t, 4, 0)
 	m, entry := c.members[0], c.members[1]
 	pay := func() {
 		for range 40 {

@@ -92,8 +92,7 @@ func TestFastPathAfterAFullBlockABacklogBuriesNoLeader(t *testing.T) {
 	s.pass(700 * time.Millisecond)
 	offered := c.total(forwarded) - before
 	s.grow(c, 1)
-	require.Less(t, offered, 3*len(c.newest().txs))
-	require.Less(t, offered, count/2, "most of the backlog was sent again")
+	require.LessOrEqual(t, offered, len(c.newest().txs), "the leader was sent more than its block took")
 	s.awaitSaved(c, count)
 	require.Less(t, c.total(forwarded), count*9/8, "much of the backlog was sent again")
 }

@@ -177,7 +177,10 @@ func TestADamagedPageIsFetchedFromPeersAndTheRestKept(t *testing.T) {
 
 	sizeOf := func(name string) int { return int(must(must(victim.disk.Open(name)).Size())) }
 	largest := slices.MaxFunc(pagedFiles(victim.disk), func(a, b string) int { return sizeOf(a) - sizeOf(b) })
-	must(must(victim.disk.Open(largest)).WriteAt(make([]byte, 5000), int64(sizeOf(largest)/2)))
+	// The newest checkpoint may have replaced the pages of any one stretch.
+	for quarter := 1; quarter < 4; quarter++ {
+		must(must(victim.disk.Open(largest)).WriteAt(make([]byte, 5000), int64(sizeOf(largest)*quarter/4)))
+	}
 	_, version := victim.process.engine.PinHead()
 	require.ErrorIs(t, readAll(version), pagestore.ErrDamaged)
 
