@@ -94,7 +94,7 @@ On a retired ledger, unknown comes at once, with the last block that is proven n
 		if found.Receipt != nil {
 			report.Height, report.Failure = found.Receipt.Height, found.Receipt.Failure
 			report.Sender, report.Payer, report.Proposal, report.Memo = found.Tx.Sender, found.Tx.Payer, found.Tx.Proposal, found.Tx.Memo
-			report.Operations = p.showOperations(ctx, ledger, found.Tx.Operations)
+			report.Operations = p.showOperations(ctx, ledger, found.Tx.Operations, found.Receipt.Time)
 		}
 		return p.Print(report, func(w io.Writer) { report.describe(w, p.addressBook()) })
 	}
@@ -102,7 +102,7 @@ On a retired ledger, unknown comes at once, with the last block that is proven n
 }
 
 // showOperations decodes the arguments of operations, and warns of those that the application fails on.
-func (p *program) showOperations(ctx context.Context, ledger *client.Ledger, operations []chain.Operation) (texts []operationText) {
+func (p *program) showOperations(ctx context.Context, ledger *client.Ledger, operations []chain.Operation, savedAt chain.Time) (texts []operationText) {
 	// Without the application's code the arguments are null, rather than a node's word.
 	application, _ := p.applicationOf(ctx, ledger, (*client.Ledger).DescribeUnverified)
 	// The sender chose what a builder's marshalers are given, and they may recurse or loop on it.
@@ -110,7 +110,9 @@ func (p *program) showOperations(ctx context.Context, ledger *client.Ledger, ope
 	for _, operation := range operations {
 		text := operationText{Kind: operation.Kind}
 		if application != nil && application.Operation(operation.Kind) != nil {
-			if text.Arguments = marshalers.Arguments(application, operation, deadline); text.Arguments == nil {
+			if isSame, _ := ledger.StillReads(ctx, operation.Kind, savedAt); !isSame {
+				fmt.Fprintf(p.Err, "The arguments of %q are left out, since an earlier version of the application may have run it.\n", operation.Kind)
+			} else if text.Arguments = marshalers.Arguments(application, operation, deadline); text.Arguments == nil {
 				fmt.Fprintf(p.Err, "The arguments of %q are left out, since the application's code failed on them or did not show them within %v.\n", operation.Kind, client.DefaultPatience)
 			}
 		}

@@ -22,6 +22,20 @@ func (l *Ledger) Module(ctx context.Context) (chain.Hash, error) {
 	return l.verifier.Module(ctx)
 }
 
+// StillReads reports whether the ledger's present code is proven to read a kind of operation as the block at a time did.
+// A later module may give the same bytes another meaning.
+func (l *Ledger) StillReads(ctx context.Context, kind string, savedAt chain.Time) (bool, error) {
+	if err := l.ready(ctx); err != nil || l.domain.Ledger == chain.ProviderID {
+		return err == nil, err
+	}
+	tenure, err := l.verifier.Tenure(ctx)
+	if err != nil || tenure.Reads(kind, savedAt, chain.Hash{}) {
+		return err == nil, err
+	}
+	genesis, err := l.Genesis(ctx)
+	return err == nil && tenure.Reads(kind, savedAt, genesis.Module), err
+}
+
 // GetModule fetches the module with a hash from whichever of the ledger's nodes has it. Those of the provider have every ledger's.
 func (l *Ledger) GetModule(ctx context.Context, hash chain.Hash) ([]byte, error) {
 	// Two nodes may finish at once.

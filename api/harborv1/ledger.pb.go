@@ -2889,7 +2889,10 @@ type QueryRequest struct {
 	// Adds a proof of all that the query read, and the certified header that it is under.
 	Prove bool `protobuf:"varint,4,opt,name=prove,proto3" json:"prove,omitempty"`
 	// Leaves out the header if the answer is from this height, since the caller has it.
-	KnownHeight   uint64 `protobuf:"varint,5,opt,name=known_height,json=knownHeight,proto3" json:"known_height,omitempty"`
+	KnownHeight uint64 `protobuf:"varint,5,opt,name=known_height,json=knownHeight,proto3" json:"known_height,omitempty"`
+	// Says that the caller, when it runs the query over the proof, leaves quick blocks out of the height.
+	// Without it, a node proves no answer of a native application that would then differ.
+	CountsTurns   bool `protobuf:"varint,6,opt,name=counts_turns,json=countsTurns,proto3" json:"counts_turns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2957,6 +2960,13 @@ func (x *QueryRequest) GetKnownHeight() uint64 {
 		return x.KnownHeight
 	}
 	return 0
+}
+
+func (x *QueryRequest) GetCountsTurns() bool {
+	if x != nil {
+		return x.CountsTurns
+	}
+	return false
 }
 
 type QueryResponse struct {
@@ -4899,14 +4909,15 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\rR\x03due\x12\x1a\n" +
 	"\battended\x18\x03 \x01(\rR\battended\x12\x14\n" +
-	"\x05marks\x18\x04 \x01(\tR\x05marks\"\x9d\x01\n" +
+	"\x05marks\x18\x04 \x01(\tR\x05marks\"\xc0\x01\n" +
 	"\fQueryRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\frequest_json\x18\x02 \x01(\tR\vrequestJson\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x03 \x01(\x04R\tminHeight\x12\x14\n" +
 	"\x05prove\x18\x04 \x01(\bR\x05prove\x12!\n" +
-	"\fknown_height\x18\x05 \x01(\x04R\vknownHeight\"\x9f\x02\n" +
+	"\fknown_height\x18\x05 \x01(\x04R\vknownHeight\x12!\n" +
+	"\fcounts_turns\x18\x06 \x01(\bR\vcountsTurns\"\x9f\x02\n" +
 	"\rQueryResponse\x12\x1f\n" +
 	"\vanswer_json\x18\x01 \x01(\tR\n" +
 	"answerJson\x12\x18\n" +

@@ -39,6 +39,7 @@ type Head struct {
 	Rota *schedule.Rota
 	// Module is the hash of the module that runs the next block, or zero if a native program does.
 	Module chain.Hash
+	Tenure Tenure
 	loaded *app.Application
 	// quickBlocks counts all up to the head. open is zero unless that is one, whose Absent and Rota are the last full block's.
 	quickBlocks uint64

@@ -92,7 +92,7 @@ func (p *progress) takeNews(c *app.Context, update *chain.Update) {
 			}
 		case chain.NoticeModule:
 			if module, carried := notice.Module(); carried {
-				ledger.SetModule(c, module)
+				ledger.ReplaceModule(c, module)
 			}
 		case chain.NoticeStateTerms:
 			if terms, carried := notice.StateTerms(); carried && c.Rules >= chain.AssetRules {

@@ -97,6 +97,13 @@ func (role) Start(c *app.Context, genesis *chain.Genesis) (ledger.Outcome, error
 	return p.outcome(c, set), nil
 }
 
+// Migrate implements ledger.Migrator.
+func (role) Migrate(b *ledger.Block) {
+	if b.Rules == chain.GuardedRules {
+		ledger.DateModule(b.Context)
+	}
+}
+
 func (role) Begin(*ledger.Block) {}
 
 func (role) Deliver(b *ledger.Block, delivery *chain.Delivery) error {

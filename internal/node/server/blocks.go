@@ -134,7 +134,7 @@ func (s *service) describeBlock(height uint64, from, count int, deadline time.Ti
 		response.DeliveriesJson = append(response.DeliveriesJson, string(text))
 	}
 	for index := from; index < min(from+count, len(body.Txs)); index++ {
-		tx, err := s.decodeTx(body.Txs[index], deadline)
+		tx, err := s.decodeTx(body.Txs[index], record.Header.Time, deadline)
 		if err != nil {
 			return err
 		}

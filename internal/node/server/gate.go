@@ -72,7 +72,8 @@ func newGate(next http.Handler) *gate {
 		// Any page may call any node: the API has no cookies or secrets, and all that it changes is signed.
 		cors: cors.New(cors.Options{
 			AllowedOrigins: []string{"*"}, AllowedMethods: connectcors.AllowedMethods(),
-			AllowedHeaders: connectcors.AllowedHeaders(), ExposedHeaders: connectcors.ExposedHeaders(), MaxAge: 7200,
+			// A proxy in front of the node may ask for a login, and leaves the preflight to the node.
+			AllowedHeaders: append(connectcors.AllowedHeaders(), "Authorization"), ExposedHeaders: connectcors.ExposedHeaders(), MaxAge: 7200,
 		}),
 	}
 	for path, p := range procedures {

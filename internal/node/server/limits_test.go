@@ -210,3 +210,9 @@ func TestAllReceiptsOfALargeBlockReachManyCallersAtOnce(t *testing.T) {
 	s.save(txs...)
 	require.NoError(t, reading.Wait())
 }
+
+func TestAPageMaySendAProxysLogin(t *testing.T) {
+	_, header, _ := serve(t, "quill").plainHTTP(http.MethodOptions, v1.LedgerServiceQueryProcedure, "", "Origin", "https://wallet.example",
+		"Access-Control-Request-Method", "POST", "Access-Control-Request-Headers", "authorization,content-type")
+	require.Equal(t, "*", header.Get("Access-Control-Allow-Origin"))
+}

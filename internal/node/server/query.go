@@ -53,16 +53,21 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 		}
 		response.Height, response.TimeMs = head.Height, uint64(head.Time)
 		moment := head.Moment()
-		// Reading the rules, the terms and the module's hash puts them in the proof, where the client finds them.
+		// Reading the rules, the terms and the module's tenure puts them in the proof, where the client finds them.
 		moment.Rules = app.RulesOf(reader)
 		// The lease comes with the terms.
 		if head.Domain.Ledger != chain.ProviderID {
 			consumer.TermsOf(reader, moment.Rules)
-			ledger.ModuleOf(reader, moment.Rules)
+			ledger.TenureOf(reader, moment.Rules)
 			response.LeaseEndMs, response.NodeTimeMs = uint64(head.LeaseEnd), uint64(chain.TimeOf(time.Now()))
 		}
 		if err := s.answer(application, query, request, reader, moment, response); err != nil {
 			return err
+		}
+		if isConsumersOwn {
+			if err := s.checkCountsAlike(application, query, request, head, version, response); err != nil {
+				return err
+			}
 		}
 		if !request.Prove || request.KnownHeight == head.Height {
 			return nil
@@ -73,6 +78,20 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 		}
 		return err
 	})
+}
+
+// checkCountsAlike withholds a proof that the caller might misread. A native program of release 0.3.0 runs its query with
+// the header's height, which counts quick blocks too, and calls whatever comes of that verified.
+func (s *service) checkCountsAlike(application *app.Application, query app.AnyQuery, request *harborv1.QueryRequest, head *ledger.Head, reader app.Reader, right *harborv1.QueryResponse) error {
+	moment, misread := head.Moment(), new(harborv1.QueryResponse)
+	if !request.Prove || request.CountsTurns || moment.Height == head.Height || head.Module != (chain.Hash{}) {
+		return nil
+	}
+	moment.Height = head.Height
+	if err := s.answer(application, query, request, reader, moment, misread); err != nil || misread.AnswerJson == right.AnswerJson && misread.Failure == right.Failure {
+		return err
+	}
+	return refuse(connect.CodeFailedPrecondition, "query %q depends on the height, which leaves out quick blocks; build your program with Harbor 0.5.0 or later, or set counts_turns", query.Name())
 }
 
 // workersOf returns a query's share of the applicationWorkers.

@@ -64,26 +64,27 @@ func (s *service) describeSaved(saved outcome, deadline time.Time, response *har
 	if response.Result, err = block.prove(saved.index); err != nil {
 		return err
 	}
-	_, body, err := s.block(saved.height)
+	record, body, err := s.block(saved.height)
 	if err != nil {
 		return err
 	}
 	response.Status, response.Block = api.SavedStatus(response.Result.Result.Failure), block.header
-	response.Transaction, err = s.decodeTx(body.Txs[saved.index], deadline)
+	response.Transaction, err = s.decodeTx(body.Txs[saved.index], record.Header.Time, deadline)
 	return err
 }
 
-func (s *service) decodeTx(raw []byte, deadline time.Time) (*harborv1.Transaction, error) {
+func (s *service) decodeTx(raw []byte, savedAt chain.Time, deadline time.Time) (*harborv1.Transaction, error) {
 	tx, err := chain.ParseTx(s.node.Genesis().Network, raw)
 	if err != nil {
 		return nil, err
 	}
+	head, _ := s.node.Head()
 	return api.Transaction(tx, func(operation chain.Operation) []byte {
 		// Each call of a module ends, but a block may need thousands.
-		if s.runsModule() && time.Now().After(deadline) {
+		if s.runsModule() && time.Now().After(deadline) || !head.Tenure.Reads(operation.Kind, savedAt, s.node.Genesis().Module) {
 			return nil
 		}
-		return s.marshalers.Arguments(s.application(), operation, deadline)
+		return s.marshalers.Arguments(s.node.Rules().After(head).Application, operation, deadline)
 	}), nil
 }
 
