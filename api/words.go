@@ -44,5 +44,8 @@ const (
 	RefusedExpiryTooFar = "expiry_too_far"
 )
 
+// RefusedUnauthorized is the code of refusal for a transaction whose keys cannot act for its sender or its payer.
+const RefusedUnauthorized = "not_authorized"
+
 // RefusedAfter is the code of refusal for a transaction whose predecessor can no longer be saved.
 const RefusedAfter = "after_failed"

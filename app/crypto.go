@@ -33,7 +33,7 @@ func (v *View) VerifyEd25519(key, message, signature []byte) bool {
 }
 
 // VerifyP256 checks an ECDSA signature on the SHA-256 of a message, as passkeys make them. The key is a point in
-// 65 bytes, uncompressed. The signature is r and then s, in 32 bytes each. Anyone can turn a valid one into
+// 65 bytes, uncompressed, or a bound passkey. The signature is r and then s, in 32 bytes each. Anyone can turn a valid one into
 // another, so never take a signature for the name of what it signs.
 func (v *View) VerifyP256(key, message, signature []byte) bool {
 	if guest.IsInside {
@@ -41,5 +41,8 @@ func (v *View) VerifyP256(key, message, signature []byte) bool {
 		return isValid
 	}
 	v.Spend(chain.P256Work)
+	if v.Rules >= chain.GuardedRules {
+		key = chain.PointOf(key)
+	}
 	return chain.VerifyP256(key, v.SHA256(message), signature)
 }

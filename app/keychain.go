@@ -125,11 +125,30 @@ var SetKeys = NewOperation("harbor-keys", func(c *Context, keychain Keychain) er
 	return nil
 }).SinceRules(chain.ProvenRules).Vital()
 
+// An Expectation names a keychain by its fingerprint.
+type Expectation struct {
+	Fingerprint chain.Hash `json:"fingerprint"`
+}
+
+// ErrKeysChanged fails a change that was worked out from other keys than the account has now.
+var ErrKeysChanged = NewFailure("keys_changed_meanwhile")
+
+// ExpectKeys fails unless the sender has a keychain. Put it before a SetKeys that was derived from that keychain,
+// which would otherwise undo any change that came between.
+var ExpectKeys = NewOperation("harbor-expect-keys", func(c *Context, e Expectation) error {
+	if keychainOf(c.bank(), c.Sender).Fingerprint() != e.Fingerprint {
+		return ErrKeysChanged.Because("the keys of %v are not those that this transaction expects", c.Sender)
+	}
+	return nil
+}).SinceRules(chain.GuardedRules).Vital()
+
 // A KeysReport says who can act for an account on one ledger. Its Threshold is 0 if nobody can.
 type KeysReport struct {
 	Keychain
 	// Invited is the fingerprint of the keychain with which a shared account may be opened here.
 	Invited chain.Hash `json:"invited,omitzero"`
+	// Expectation is what ExpectKeys takes for this keychain. It is nil if the ledger's rules lack that operation.
+	Expectation *Expectation `json:"expectation,omitempty"`
 	// Sessions and Proposals leave out those whose time has passed.
 	Sessions  []Session  `json:"sessions"`
 	Proposals []Proposal `json:"proposals"`
@@ -142,7 +161,11 @@ var AccountKeys = NewQuery("harbor-account", func(v *View, r BalanceRequest) (Ke
 	}
 	bank := v.bank()
 	report := KeysReport{Keychain: keychainOf(bank, r.Account), Sessions: liveSessions(bank, r.Account), Proposals: liveProposals(bank, r.Account)}
+	report.Sessions = slices.DeleteFunc(report.Sessions, func(s Session) bool { return report.barsSession(v.Rules, s.Key) })
 	report.Invited = liveInvitation(bank, r.Account).Fingerprint
+	if v.Rules >= chain.GuardedRules {
+		report.Expectation = &Expectation{report.Fingerprint()}
+	}
 	return report, nil
 })
 

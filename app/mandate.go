@@ -44,12 +44,15 @@ func Authorize(v *View, tx *chain.Tx, party chain.Party, charge uint64) (Mandate
 	if party == chain.AsPayer {
 		account = *tx.Payer
 	}
+	if v.Rules < chain.GuardedRules && tx.HasBoundKey() {
+		return Mandate{}, fmt.Errorf("a passkey that is bound to its site needs version %d of Harbor's rules", chain.GuardedRules)
+	}
 	keychain := keychainOf(bank, account)
 	switch {
 	case keychain.Threshold == 0:
 		return Mandate{}, fmt.Errorf("%v has not been opened on this ledger", account)
-	case len(keys) == 0:
-		return Mandate{}, fmt.Errorf("no key of %v has signed", account)
+	case account != tx.Sender && v.Rules >= chain.GuardedRules && bans.Has(bank, Ban{v.Currency(), account}):
+		return Mandate{}, fmt.Errorf("the issuer has frozen %v, so it cannot pay for others", account)
 	case party == chain.AsSender && tx.Proposal != 0:
 		approvals, err := approvalsOf(bank, tx)
 		if err != nil {
@@ -58,7 +61,12 @@ func Authorize(v *View, tx *chain.Tx, party chain.Party, charge uint64) (Mandate
 		return Mandate{}, keychain.checkQuorum(account, keys, approvals)
 	}
 	short := keychain.checkQuorum(account, keys, nil)
-	if short == nil || len(keys) > 1 {
+	switch {
+	case short == nil || len(keys) != 1:
+		return Mandate{}, short
+	case v.Rules >= chain.GuardedRules && party == chain.AsSender && keychain.isFirstKeysApproval(tx, keys[0]):
+		return Mandate{}, checkCostsAccountNothing(tx)
+	case keychain.barsSession(v.Rules, keys[0]):
 		return Mandate{}, short
 	}
 	live := liveSessions(bank, account)
@@ -67,6 +75,21 @@ func Authorize(v *View, tx *chain.Tx, party chain.Party, charge uint64) (Mandate
 		return Mandate{account, keys[0], *live[i].left(currency)}, live[i].allows(tx, party, Budget{currency, charge})
 	}
 	return Mandate{}, short
+}
+
+// isFirstKeysApproval reports whether a key only proposes or approves, from its own account, of which it is still
+// an officer. It has no other account to do that from.
+func (k Keychain) isFirstKeysApproval(tx *chain.Tx, key chain.Address) bool {
+	doesMore := func(o chain.Operation) bool { return o.Kind != Propose.Kind() && o.Kind != Approve.Kind() }
+	return key == tx.Sender && slices.Contains(k.Keys, key) && !slices.ContainsFunc(tx.Operations, doesMore)
+}
+
+// checkCostsAccountNothing keeps one stolen key from spending an account's funds on fees.
+func checkCostsAccountNothing(tx *chain.Tx) error {
+	if tx.Payer == nil && tx.MaxFee > 0 {
+		return fmt.Errorf("one key cannot have %v pay a fee, so it needs a payer to propose or approve", tx.Sender)
+	}
+	return nil
 }
 
 func approvalsOf(bank *View, tx *chain.Tx) ([]chain.Address, error) {
@@ -91,8 +114,14 @@ func (s stranger) Error() string {
 	return fmt.Sprintf("%v is neither a key of %v nor in a session of it", s.key, s.account)
 }
 
+// ErrUnsigned is the error of Authorize for a party that lacks nothing but signatures, of which it has none.
+var ErrUnsigned = errors.New("no key")
+
 // checkQuorum refuses a stranger's signature even beside a quorum's, or anybody could pad a transaction to raise its price.
 func (k Keychain) checkQuorum(account chain.Address, signed, approved []chain.Address) error {
+	if len(signed) == 0 {
+		return fmt.Errorf("%w of %v has signed", ErrUnsigned, account)
+	}
 	count := len(approved)
 	for _, key := range signed {
 		if !slices.Contains(k.Keys, key) {

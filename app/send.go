@@ -113,7 +113,7 @@ var PayAsset = NewOperation("harbor-pay", func(c *Context, p AssetPayment) error
 
 var commonOperations = []AnyOperation{
 	SendTransfer, PayAsset, Sponsor, Mint, Redeem, Freeze, Pause, Allow,
-	CreateAccount, SetKeys, OpenInvited, Grant, Revoke, Propose, Approve,
+	CreateAccount, SetKeys, OpenInvited, Grant, Revoke, Propose, Approve, ExpectKeys,
 }
 
 // checkFree refuses the ledger's own currency, unless the application has an operation that is marked

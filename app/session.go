@@ -77,6 +77,12 @@ func sessionOf(all []Session, key chain.Address) int {
 	return slices.IndexFunc(all, func(s Session) bool { return s.Key == key })
 }
 
+// barsSession reports whether a key is an officer that needs others. If it had a session, anybody could cut the
+// others' signatures off a transaction, and have it fail as the session's under the same id.
+func (k Keychain) barsSession(rules uint32, key chain.Address) bool {
+	return rules >= chain.GuardedRules && k.Threshold > 1 && slices.Contains(k.Keys, key)
+}
+
 // The failures of sessions.
 var (
 	ErrOverBudget      = NewFailure("over_session_budget")
@@ -100,6 +106,8 @@ var Grant = NewOperation("harbor-grant", func(c *Context, s Session) error {
 	switch {
 	case s.Until < c.Time:
 		return ErrInvalid.Because("the session's end, %v, has passed", s.Until)
+	case c.Rules >= chain.GuardedRules && keychainOf(c.bank(), c.Sender).barsSession(c.Rules, s.Key): // Earlier rules paid for no such read.
+		return ErrInvalid.Because("%v is one of the account's keys; a session needs a key of its own", s.Key)
 	case len(others) == MaxSessions:
 		return ErrTooManySessions.Because("an account has at most %d session keys; revoke one", MaxSessions)
 	}

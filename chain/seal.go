@@ -1,17 +1,16 @@
 package chain
 
 import (
-	"bytes"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/sha256"
-	"encoding/base64"
 	"math/big"
 	"slices"
 )
 
-// An AccountKey is a public key that signs transactions: 32 bytes of Ed25519, or an uncompressed point of P-256 in 65.
+// An AccountKey is a public key that signs transactions: 32 bytes of Ed25519, or 65 of P-256. Those are an
+// uncompressed point, or a bound passkey.
 type AccountKey = Bytes
 
 const (
@@ -37,12 +36,6 @@ type Seal struct {
 	Assertion *Assertion
 }
 
-// An Assertion is what WebAuthn has a passkey sign: its authenticatorData, and the browser's clientDataJSON.
-type Assertion struct {
-	Authenticator Bytes `max:"256"`
-	Client        Bytes `max:"512"`
-}
-
 func (s *Seal) isEd25519() bool { return len(s.Key) == len(PublicKey{}) }
 
 func (s *Seal) isWellFormed() bool {
@@ -58,16 +51,8 @@ func (s *Seal) Verify(digest Hash) bool {
 		return VerifyP256(s.Key, sha256.Sum256(digest[:]), s.Signature[:])
 	default:
 		client := sha256.Sum256(a.Client)
-		return a.isOf(digest) && VerifyP256(s.Key, sha256.Sum256(slices.Concat(a.Authenticator, client[:])), s.Signature[:])
+		return a.isOf(digest) && a.suits(s.Key) && VerifyP256(PointOf(s.Key), sha256.Sum256(slices.Concat(a.Authenticator, client[:])), s.Signature[:])
 	}
-}
-
-// isOf reports whether a user was present, and was asked to sign a digest. WebAuthn fixes how clientDataJSON
-// begins, so that no JSON need be parsed. The site is not checked, since only its own can use a passkey.
-func (a *Assertion) isOf(digest Hash) bool {
-	const shortest, flags, userPresent = 37, 32, 1
-	opening := `{"type":"webauthn.get","challenge":"` + base64.RawURLEncoding.EncodeToString(digest[:]) + `"`
-	return len(a.Authenticator) >= shortest && a.Authenticator[flags]&userPresent != 0 && bytes.HasPrefix(a.Client, []byte(opening))
 }
 
 // VerifyP256 checks an ECDSA signature on a message's SHA-256.

@@ -153,7 +153,11 @@ This ends its sessions and its open proposals there. On other ledgers its keys s
 		}
 		summary := fmt.Sprintf("On %s, %s now needs %d of its %d keys. `harbor account show %[2]s` lists its keys on the other ledgers, which have not changed",
 			now.Ledger, s.from, keychain.Threshold, len(keychain.Keys))
-		return s.send(ctx, *ledger, summary, app.SetKeys.With(keychain))
+		var change []chain.Operation
+		if expected := now.Value.Expectation; expected != nil {
+			change = append(change, app.ExpectKeys.With(*expected))
+		}
+		return s.send(ctx, *ledger, summary, append(change, app.SetKeys.With(keychain))...)
 	}
 	return command
 }

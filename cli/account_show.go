@@ -16,6 +16,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/crosschain/transfer"
 	"harbor/internal/host/console"
 )
 
@@ -39,7 +40,7 @@ func (p *program) accountShowCommand() *cobra.Command {
 		Example: "  harbor account show treasury --ledger quill",
 		Args:    console.Arguments("ACCOUNT"),
 	}
-	ledger := command.Flags().String("ledger", "", "the ledger's `name` or id (default each that runs)")
+	ledger := command.Flags().String("ledger", "", "the ledger's `name` or id (default each that runs, or that a successor could take over)")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		account, err := p.Home.Account(args[0])
 		if err != nil {
@@ -64,16 +65,48 @@ func (p *program) showKeysEverywhere(ctx context.Context, account chain.Address)
 		return err
 	}
 	reports, failures := make([]*keysReport, len(records)), make([]error, len(records))
+	retired := make([]*retiredKeys, len(records))
 	var asking sync.WaitGroup
 	for i, record := range records {
-		if record.State != provider.StateLaunching && record.State != provider.StateRetired {
+		switch record.State {
+		case provider.StateLaunching: // Only a successor starts with keys, and they are those of a retired ledger.
+		case provider.StateRetired:
+			asking.Go(func() { retired[i], failures[i] = p.keysToInherit(ctx, &record, account) })
+		default:
 			asking.Go(func() { reports[i], failures[i] = p.keysReport(ctx, byID(record.ID), account) })
 		}
 	}
 	asking.Wait()
 	reports = slices.DeleteFunc(reports, func(r *keysReport) bool { return r == nil })
-	err = p.Print(map[string]any{"ledgers": reports}, func(w io.Writer) { p.addressBook().describeKeys(w, account, reports...) })
+	retired = slices.DeleteFunc(retired, func(r *retiredKeys) bool { return r == nil })
+	err = p.Print(map[string]any{"ledgers": reports, "retired": retired}, func(w io.Writer) {
+		book := p.addressBook()
+		book.describeKeys(w, account, reports...)
+		book.describeRetiredKeys(w, retired)
+	})
 	return cmp.Or(append(failures, err)...)
+}
+
+// retiredKeys are those with which a successor would start.
+type retiredKeys struct {
+	Ledger   string         `json:"ledger"`
+	LedgerID chain.LedgerID `json:"ledger_id"`
+	*keysReport
+	// Unknown is why they could not be read. That fails no command, since a retired ledger's nodes may be gone for good.
+	Unknown string `json:"unknown,omitempty"`
+}
+
+// keysToInherit returns nil for a ledger that has been taken over.
+func (p *program) keysToInherit(ctx context.Context, retired *provider.Ledger, account chain.Address) (*retiredKeys, error) {
+	line, err := askProvider(ctx, p, transfer.LineQuery, transfer.LineRequest{Ledger: retired.ID})
+	if err != nil || line.Heir != retired.ID {
+		return nil, err
+	}
+	keys := &retiredKeys{Ledger: retired.Name, LedgerID: retired.ID}
+	if keys.keysReport, err = p.keysReport(ctx, byID(retired.ID), account); err != nil {
+		keys.Unknown = err.Error()
+	}
+	return keys, nil
 }
 
 func (p *program) keysReport(ctx context.Context, name string, account chain.Address) (*keysReport, error) {
@@ -101,25 +134,40 @@ func (p *program) keysReport(ctx context.Context, name string, account chain.Add
 func (b addressBook) describeKeys(w io.Writer, account chain.Address, reports ...*keysReport) {
 	console.Row(w, "Address", account)
 	for _, r := range reports {
-		keys := fmt.Sprintf("%d of %s", r.Threshold, joinNames(r.Keys, b.name))
-		switch {
-		case r.Invited != chain.Hash{}:
-			keys = "invited, and awaits `harbor account open`"
-		case r.Threshold == 0:
-			keys = "none, so it cannot be paid here; see `harbor account invite`"
+		b.describeKeysOn(w, r)
+	}
+}
+
+func (b addressBook) describeRetiredKeys(w io.Writer, retired []*retiredKeys) {
+	for _, r := range retired {
+		if r.keysReport != nil {
+			b.describeKeysOn(w, r.keysReport)
+		} else {
+			console.Row(w, "Keys on "+r.Ledger, "unknown: "+r.Unknown)
 		}
-		console.Row(w, "Keys on "+r.Ledger, keys)
-		for _, session := range r.Sessions {
-			console.Row(w, "  Session", b.describeSession(&session))
+		console.Row(w, "  Retired", fmt.Sprintf("a successor of ledger %d would start with these keys, and only then can they be changed", r.LedgerID))
+	}
+}
+
+func (b addressBook) describeKeysOn(w io.Writer, r *keysReport) {
+	keys := fmt.Sprintf("%d of %s", r.Threshold, joinNames(r.Keys, b.name))
+	switch {
+	case r.Invited != chain.Hash{}:
+		keys = "invited, and awaits `harbor account open`"
+	case r.Threshold == 0:
+		keys = "none, so it cannot be paid here; see `harbor account invite`"
+	}
+	console.Row(w, "Keys on "+r.Ledger, keys)
+	for _, session := range r.Sessions {
+		console.Row(w, "  Session", b.describeSession(&session))
+	}
+	for _, proposal := range r.Proposals {
+		console.Row(w, fmt.Sprint("  Proposal ", proposal.Number), fmt.Sprintf("approved by %s; open until %v", joinNames(proposal.Approvals, b.name), proposal.Until))
+		for _, operation := range proposal.Operations {
+			console.Row(w, "    Operation", operation)
 		}
-		for _, proposal := range r.Proposals {
-			console.Row(w, fmt.Sprint("  Proposal ", proposal.Number), fmt.Sprintf("approved by %s; open until %v", joinNames(proposal.Approvals, b.name), proposal.Until))
-			for _, operation := range proposal.Operations {
-				console.Row(w, "    Operation", operation)
-			}
-			if proposal.Memo != "" {
-				console.Row(w, "    Memo", proposal.Memo)
-			}
+		if proposal.Memo != "" {
+			console.Row(w, "    Memo", proposal.Memo)
 		}
 	}
 }

@@ -9,18 +9,26 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/client"
 	"harbor/codec"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/console"
 	"harbor/internal/ledger/ledgertest"
 )
 
-// signedOperation returns the arguments of the operation that a command signs.
-func signedOperation[T any](w *world, line string) T {
+func (w *world) signed(line string) *chain.Tx {
 	w.t.Helper()
 	var signed signedTx
 	require.NoError(w.t, json.Unmarshal([]byte(mustRunOffline(w.t, w.home, line+" --sign-only")), &signed))
 	tx, err := chain.ParseTx(w.Checkpoint().Network, signed.Bytes)
 	require.NoError(w.t, err)
-	arguments, err := codec.Decode[T](tx.Operations[0].Body)
+	return tx
+}
+
+// signedOperation returns the arguments of the operation that a command signs.
+func signedOperation[T any](w *world, line string) T {
+	w.t.Helper()
+	arguments, err := codec.Decode[T](w.signed(line).Operations[0].Body)
 	require.NoError(w.t, err)
 	return arguments
 }
@@ -43,4 +51,75 @@ func TestAProposalThatWouldLastTooLongIsNotSigned(t *testing.T) {
 		w.refuse("--propose-for must be above zero and at most 30d", propose+period+" --sign-only")
 	}
 	require.WithinDuration(t, time.Now().Add(30*chain.Day.Std()), signedOperation[app.Proposing](w, propose+"30d").Until.Std(), time.Hour)
+}
+
+func TestAChangeOfKeysUndoesNoOtherThatCameFirst(t *testing.T) {
+	w := newWorld(t)
+	keychain := w.shareBobsAccount()
+	remove := func(key chain.Address) *chain.Tx {
+		return w.signed("account change --ledger provider --sign-with dave --from " + bob.String() + " --remove " + key.String())
+	}
+	first, second := remove(keychain.Keys[0]), remove(keychain.Keys[1])
+	w.Edit(func(n *ledgertest.Network) {
+		failureOf := func(tx *chain.Tx) string {
+			n.Now = max(n.Now, client.ValidFrom(tx.ID).Add(chain.Minute))
+			sent := n.Provider.Pool(tx)
+			n.RunUntil(chain.Minute, func() bool { return sent.Height > 0 })
+			return sent.Failure
+		}
+		require.Empty(t, failureOf(first))
+		require.Equal(t, "keys_changed_meanwhile", failureOf(second))
+		require.Equal(t, keychain.Keys[1:], ledgertest.Ask(n.Provider, app.AccountKeys, app.BalanceRequest{Account: bob}).Keys)
+	})
+}
+
+// shareBobsAccount puts it under alice, carol and the home's new key dave, on quill and the provider.
+func (w *world) shareBobsAccount() app.Keychain {
+	dave, err := chain.ParseAddress(w.json("keys new dave")["address"].(string))
+	require.NoError(w.t, err)
+	keychain := ledgertest.Keychain(1, "alice", "carol")
+	keychain.Keys = append(keychain.Keys, dave)
+	w.Edit(func(n *ledgertest.Network) {
+		n.Consumer("quill").Send("bob", app.SetKeys.With(keychain))
+		n.Provider.Send("bob", app.SetKeys.With(keychain))
+		n.Step()
+	})
+	return keychain
+}
+
+func TestKeysThatASuccessorWouldInheritAreShown(t *testing.T) {
+	w := newWorld(t)
+	carol := w.shareBobsAccount().Keys[1]
+	var successor provider.NewLedger
+	w.Edit(func(n *ledgertest.Network) {
+		retireQuill(n)
+		successor = n.NewSuccessor("quill", n.Consumer("quill"))
+	})
+	retired := w.json("account show " + bob.String())["retired"]
+	require.Len(t, retired, 1)
+	require.Contains(t, retired.([]any)[0].(map[string]any)["keys"], carol.String())
+
+	w.Edit(func(n *ledgertest.Network) { n.LaunchAs(successor) })
+	keys, err := newProgram(&console.Console{Home: w.home}, nil).keysToInherit(t.Context(), &provider.Ledger{ID: 1}, bob)
+	require.NoError(t, err)
+	require.Nil(t, keys)
+}
+
+func TestAFileThatAnAccountsFirstKeyBeganTakesMoreSignatures(t *testing.T) {
+	w := newWorld(t)
+	w.json("keys new dave")
+	const pay = "pay --ledger provider --from dave --to dave --amount 1"
+	require.Nil(t, w.signed(pay).Seals)
+	tx, err := client.Cosign(t.Context(), w.signed(pay+" --sign-with dave"), chain.AsSender, ledgertest.Key("bob"))
+	require.NoError(t, err)
+	require.Len(t, tx.Keys(chain.AsSender), 2)
+}
+
+func TestAFileThatItsPayerHasNotSignedWouldBeRefused(t *testing.T) {
+	w := newWorld(t)
+	w.shareBobsAccount()
+	file := mustRunOffline(t, w.home, "pay --ledger provider --to dave --amount 1 --expires-at 2100-01-01T00:00:00Z --sign-only --sign-with dave --from "+bob.String()+" --payer "+ledgertest.Address("alice").String())
+	out, failure := runOffline(t, w.home, file, "tx send - --dry-run")
+	require.Contains(t, out, client.WouldBeRefused, failure)
+	require.Contains(t, failure, "no key of its payer")
 }

@@ -57,7 +57,11 @@ func (s *sending) keysOf(account string, names []string, flag string) ([]client.
 
 // nameParties puts the sender and the payer in the draft. The sender's first key is left to sign it.
 func (s *sending) nameParties(sender signedSender) (err error) {
-	if s.draft.Account, s.draft.Cosigners = sender.account, sender.keys[1:]; s.payer == "" {
+	// A file for which keys were named may be passed on for more signatures.
+	if sender.account != chain.AddressOf(sender.keys[0].AccountKey()) || s.printsSigned && len(s.signWith) > 0 {
+		s.draft.Account = sender.account
+	}
+	if s.draft.Cosigners = sender.keys[1:]; s.payer == "" {
 		if len(s.payerSignsWith) > 0 {
 			return errors.New("--payer-signs-with needs --payer")
 		}

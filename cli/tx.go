@@ -111,7 +111,7 @@ If it was signed with --expires-at and is not valid yet, this waits until it is.
 			if ledger.Holds(command.Context(), tx.ID) {
 				return fmt.Errorf("transaction %v is saved already, so sending it again would change nothing; see `harbor tx show`", tx.ID)
 			}
-			return p.preview(command.Context(), ledger, tx)
+			return p.previewFile(command.Context(), ledger, tx)
 		}
 		receipt, err := p.transact(command.Context(), ledger, tx)
 		_, undecided := errors.AsType[*client.Undecided](err)

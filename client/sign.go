@@ -33,7 +33,7 @@ type Draft struct {
 
 	// The rest need version 5 of Harbor's rules. docs/accounts.md explains them.
 
-	// Account is the sender, if that is not the signing key's own account. Cosigners sign for it beside that key.
+	// Account is the sender, if the signing key does not control that alone. Cosigners sign for it beside that key.
 	Account   chain.Address
 	Cosigners []Signer
 	// Proposal is the number under which the account's other keys have approved these operations and this memo.
@@ -95,12 +95,13 @@ func Unsigned(domain chain.Domain, key chain.AccountKey, draft Draft) (*chain.Tx
 }
 
 // signer chooses the plain scheme wherever that will do, since it is smaller and every ledger takes it.
+// It has room for only one signature, and an account that the draft names may need more.
 func (draft *Draft) signer(key chain.AccountKey) chain.Signer {
 	if key == nil {
 		return chain.AccountSigner(draft.Account)
 	}
 	own := chain.AddressOf(key)
-	isAlone := cmp.Or(draft.Account, own) == own && len(draft.Cosigners) == 0 && draft.Proposal == 0 && draft.Payer.IsZero()
+	isAlone := draft.Account.IsZero() && len(draft.Cosigners) == 0 && draft.Proposal == 0 && draft.Payer.IsZero()
 	if isAlone && len(key) == len(chain.PublicKey{}) {
 		return chain.Signer{Scheme: chain.SchemeEd25519, Key: chain.PublicKey(key)}
 	}

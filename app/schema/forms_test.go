@@ -33,7 +33,7 @@ func TestTheTypeScriptClientKnowsTheFormsOfItsBuiltInOperations(t *testing.T) {
 	file.WriteString("/** The arguments of each operation in operations.ts. */\nexport const builtInForms = {\n")
 	for kind := range strings.FieldsSeq(`pay harbor-sponsor harbor-pay harbor-send delegate undelegate redelegate claim
 		harbor-mint harbor-burn harbor-freeze harbor-pause harbor-allow
-		harbor-create harbor-keys harbor-open harbor-grant harbor-revoke harbor-propose harbor-approve
+		harbor-create harbor-keys harbor-expect-keys harbor-open harbor-grant harbor-revoke harbor-propose harbor-approve
 		mint give burn sell cancel buy deposit withdraw borrow repay liquidate`) {
 		form, err := json.Marshal(forms[kind])
 		require.NoError(t, err)

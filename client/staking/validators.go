@@ -57,6 +57,7 @@ type (
 // The reasons for which those operations fail.
 var (
 	ErrNotOperator  = provider.ErrNotOperator
+	ErrNoSuchVote   = provider.ErrNoSuchVote
 	ErrNotSeated    = provider.ErrNotSeated
 	ErrTooManyVotes = provider.ErrTooManyVotes
 	ErrBadKeyProof  = provider.ErrBadKeyProof

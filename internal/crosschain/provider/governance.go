@@ -177,7 +177,9 @@ var Vote = app.NewOperation("vote", func(c *app.Context, b Ballot) error {
 		return err
 	}
 	if b.Withdraw {
-		votes.Withdraw(c, v.Name, b.Motion.ID())
+		if hadVoted := votes.Withdraw(c, v.Name, b.Motion.ID()); !hadVoted && c.Rules >= chain.GuardedRules {
+			return ErrNoSuchVote.Because("%s has no open vote on that motion", v.Name)
+		}
 		return nil
 	}
 	if err := checkVoterCanPay(c, b.Motion); err != nil {

@@ -143,6 +143,7 @@ var (
 	ErrLastValidator     = app.NewFailure("last_validator")
 	ErrValidatorGone     = app.NewFailure("validator_banned_or_left")
 	ErrNotOperator       = app.NewFailure("not_the_operator")
+	ErrNoSuchVote        = app.NewFailure("no_such_vote")
 	ErrNotSeated         = app.NewFailure("not_in_the_set")
 	ErrBadKeyProof       = app.NewFailure("bad_key_proof")
 	ErrNameTaken         = validators.ErrNameTaken

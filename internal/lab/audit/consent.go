@@ -99,7 +99,7 @@ func (c *consent) judge(at chain.Time, tx *chain.Tx, events []chain.Event) error
 			delete(held.proposals, tx.Proposal)
 		}
 		consenting := slices.DeleteFunc(slices.Clone(held.Keys), func(key chain.Address) bool { return !slices.Contains(keys, key) })
-		if len(consenting) >= max(int(held.Threshold), 1) {
+		if len(consenting) >= max(int(held.Threshold), 1) || slices.Equal(consenting, []chain.Address{account}) && onlyApproves(tx, account, events) {
 			continue
 		}
 		if len(keys) != 1 || !held.sessions[keys[0]].allows(at, tx, account) {
@@ -110,6 +110,13 @@ func (c *consent) judge(at chain.Time, tx *chain.Tx, events []chain.Event) error
 		}
 	}
 	return nil
+}
+
+// onlyApproves is all that an account's first key may do without the others, and it must cost the account nothing.
+func onlyApproves(tx *chain.Tx, account chain.Address, events []chain.Event) bool {
+	doesMore := func(o chain.Operation) bool { return o.Kind != app.Propose.Kind() && o.Kind != app.Approve.Kind() }
+	isFree := tx.FeePayer() != account || !slices.ContainsFunc(events, func(e chain.Event) bool { return e.Amount > 0 })
+	return account == tx.Sender && isFree && !slices.ContainsFunc(tx.Operations, doesMore)
 }
 
 func hashOfIntent(intent app.Intent) chain.Hash { return sha256.Sum256(codec.Encode(&intent)) }

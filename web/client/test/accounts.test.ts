@@ -124,3 +124,16 @@ test("a player without funds grants a session, and a payer elsewhere reads each 
   assert.equal(await balance(player.address), 7);
   await devnet.run("harbor-lab audit");
 });
+
+test("a change of keys names those that it replaces, and the first key then signs before the others", async () => {
+  const [first, second] = [Key.generate(), Key.generate()];
+  const account = first.address;
+  await send(alice, { operations: [pay(account, 100)] });
+  const operations = [
+    accounts.expectKeys({ threshold: 1, keys: [account] }),
+    accounts.setKeys({ threshold: 2, keys: [account, second.address] }),
+  ];
+  assert.equal((await send(first, { operations })).status, "succeeded");
+  const again = await cosign(await quill.sign(first, { account, operations }), "sender", second);
+  assert.equal((await quill.send(again)).failure, "keys_changed_meanwhile");
+});

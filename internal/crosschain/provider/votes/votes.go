@@ -57,10 +57,10 @@ func Cast(c *app.Context, validator string, motion Motion) error {
 	return nil
 }
 
-// Withdraw removes a validator's vote on a motion, if it has cast one.
-func Withdraw(c *app.Context, validator string, id chain.Hash) {
+// Withdraw removes a validator's vote on a motion, and reports whether it had cast one.
+func Withdraw(c *app.Context, validator string, id chain.Hash) bool {
 	own, _ := ballots.Get(c, validator)
-	drop(c, validator, own, func(b ballot) bool { return b.Motion.ID() == id })
+	return drop(c, validator, own, func(b ballot) bool { return b.Motion.ID() == id }) > 0
 }
 
 func drop(c *app.Context, validator string, own []ballot, unwanted func(ballot) bool) (dropped int) {

@@ -40,12 +40,16 @@ function writeKeychain(out: Writer, { threshold, keys }: Keychain): Writer {
   return out.byte(threshold).list(keys, (key) => out.raw(parseAddress(key)));
 }
 
+const fingerprintOf = (keychain: Keychain) => sha256(writeKeychain(new Writer(), keychain).finish());
+
 export const accounts = {
   /** Makes a shared account. Its address is the `to` of the receipt's event `keys:set`. Use another salt for a second with the same keys. */
   create: (keychain: Keychain, salt = 0) =>
     operation("harbor-create", writeKeychain(new Writer(), keychain).uint(salt)),
   /** Replaces the sender's keys on this ledger, and ends its sessions and proposals. */
   setKeys: (keychain: Keychain) => operation("harbor-keys", writeKeychain(new Writer(), keychain)),
+  /** Fails unless the sender has these keys. Put it before a `setKeys` that you derived from them, lest that undo another change. */
+  expectKeys: (keychain: Keychain) => operation("harbor-expect-keys", new Writer().raw(fingerprintOf(keychain))),
   grant({ key, untilMs, operations = [], budgets = [], paysFees = false }: Session): Operation {
     const out = withAddress(key).uint(untilMs);
     out.list(operations, (kind) => out.string(kind)).list(budgets, ({ asset, amount }) => out.uint(asset).uint(amount));
@@ -62,8 +66,7 @@ export const accounts = {
   approve: (account: string, proposal: number, { withdraw = false } = {}) =>
     operation("harbor-approve", withAddress(account).uint(proposal).byte(Number(withdraw))),
   /** Returns the memo with which a shared account's transfer to itself invites it to another ledger. */
-  invitation: (keychain: Keychain) =>
-    `keys:${base64urlnopad.encode(sha256(writeKeychain(new Writer(), keychain).finish()))}`,
+  invitation: (keychain: Keychain) => `keys:${base64urlnopad.encode(fingerprintOf(keychain))}`,
   /** Gives an invited account its keys. Any sender may do that. */
   open: (account: string, keychain: Keychain) =>
     operation("harbor-open", writeKeychain(withAddress(account), keychain)),

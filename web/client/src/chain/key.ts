@@ -1,6 +1,6 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes, hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { addressLength, formatAddress } from "./address.js";
 import { parseHex, Writer } from "./codec.js";
 
@@ -10,8 +10,20 @@ export const schemeEd25519 = 1;
 /** Comes before a key of P-256 in what is hashed for its address. */
 const p256Tag = 2;
 
-/** Tells a key of Ed25519, in 32 bytes, from an uncompressed point of P-256, in 65. */
+/** Tells a key of Ed25519, in 32 bytes, from one of P-256, in 65. */
 export const isEd25519 = (publicKey: string) => publicKey.length === 64;
+
+/** Is added to the first byte of a bound passkey's compressed point. */
+const boundMark = 0x10;
+const toggleMark = (point: Uint8Array) => point.map((byte, i) => (i === 0 ? byte ^ boundMark : byte));
+
+/** Returns the key of a passkey that signs only when unlocked, and only at one origin. Its address covers those terms. */
+export const boundKey = (compressedPoint: Uint8Array, origin: string) =>
+  bytesToHex(concatBytes(toggleMark(compressedPoint), sha256(utf8ToBytes(origin))));
+
+/** Returns the compressed point of a bound passkey, and nothing for any other key. */
+export const boundPoint = (publicKey: string) =>
+  /^1[23].{128}$/.test(publicKey) ? toggleMark(hexToBytes(publicKey.slice(0, 66))) : undefined;
 
 /** Returns the account of a public key in hexadecimal. */
 export function addressOf(publicKey: string): string {

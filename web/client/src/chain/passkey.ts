@@ -1,6 +1,6 @@
 import { p256 } from "@noble/curves/nist.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { addressOf } from "./key.js";
+import { addressOf, boundKey, boundPoint } from "./key.js";
 import type { Assertion } from "./seals.js";
 import type { Signer } from "./signer.js";
 
@@ -30,13 +30,14 @@ export class Passkey implements Signer {
         user: { id: random(), name: user, displayName: user },
         challenge: random(),
         pubKeyCredParams: [{ type: "public-key", alg: es256 }],
-        authenticatorSelection: { residentKey: "preferred" },
+        authenticatorSelection: { residentKey: "preferred", userVerification: "required" },
       },
     })) as PublicKeyCredential;
     const info = (credential.response as AuthenticatorAttestationResponse).getPublicKey();
     if (!info) throw new Error("the browser gave no public key for the passkey");
     // The point ends a SubjectPublicKeyInfo.
-    const publicKey = bytesToHex(new Uint8Array(info).subarray(-pointLength));
+    const point = p256.Point.fromBytes(new Uint8Array(info).subarray(-pointLength));
+    const publicKey = boundKey(point.toBytes(true), location.origin);
     return new Passkey({ id: bytesToHex(new Uint8Array(credential.rawId)), publicKey });
   }
 
@@ -46,6 +47,8 @@ export class Passkey implements Signer {
       signal,
       publicKey: {
         challenge: digest.slice(),
+        // A passkey of release 0.4.0 is not bound, and its device may be unable to verify anybody.
+        userVerification: boundPoint(this.publicKey) ? "required" : "preferred",
         allowCredentials: [{ type: "public-key", id: hexToBytes(this.id).slice() }],
       },
     })) as PublicKeyCredential;

@@ -5,7 +5,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad } from "@scure/base";
 import { Reader, Writer } from "./codec.js";
-import { isEd25519, verifySignature } from "./key.js";
+import { boundKey, boundPoint, isEd25519, verifySignature } from "./key.js";
 
 export const signatureLength = 64;
 
@@ -64,15 +64,24 @@ export function readSeals(bytes: Uint8Array): Seals {
   return seals;
 }
 
+const verifyP256 = (point: Uint8Array, message: Uint8Array, signature: Uint8Array) =>
+  signature.length === signatureLength && p256.verify(signature, message, point, { lowS: false });
+
+const [flagsAt, userPresent, userVerified] = [32, 1, 4];
+
+function verifyAssertion(publicKey: string, assertion: Assertion, digest: Uint8Array): boolean {
+  const { authenticatorData, clientDataJSON, signature } = assertion;
+  const [flags, client] = [authenticatorData[flagsAt] ?? 0, new TextDecoder().decode(clientDataJSON)];
+  const opening = `{"type":"webauthn.get","challenge":"${base64urlnopad.encode(digest)}"`;
+  if (!(flags & userPresent) || !client.startsWith(opening)) return false;
+  const [point, origin] = [boundPoint(publicKey), /,"origin":"([^"]*)/.exec(client)?.[1] ?? ""];
+  if (point && !(flags & userVerified && boundKey(point, origin.replaceAll("\\/", "/")) === publicKey)) return false;
+  return verifyP256(point ?? hexToBytes(publicKey), concatBytes(authenticatorData, sha256(clientDataJSON)), signature);
+}
+
 /** Reports whether a seal is its key's on a digest. */
 export function verifySeal({ publicKey, signed }: Seal, digest: Uint8Array): boolean {
-  const ofP256 = (signature: Uint8Array, message: Uint8Array) =>
-    signature.length === signatureLength && p256.verify(signature, message, hexToBytes(publicKey), { lowS: false });
-  if ("signature" in signed) {
-    const opening = `{"type":"webauthn.get","challenge":"${base64urlnopad.encode(digest)}"`;
-    const message = concatBytes(signed.authenticatorData, sha256(signed.clientDataJSON));
-    return new TextDecoder().decode(signed.clientDataJSON).startsWith(opening) && ofP256(signed.signature, message);
-  }
-  if (!isEd25519(publicKey)) return ofP256(signed, digest);
+  if ("signature" in signed) return verifyAssertion(publicKey, signed, digest);
+  if (!isEd25519(publicKey)) return verifyP256(hexToBytes(publicKey), digest, signed);
   return signed.length === signatureLength && verifySignature(publicKey, digest, bytesToHex(signed));
 }

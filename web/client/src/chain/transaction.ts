@@ -45,7 +45,7 @@ export interface Draft {
 
   // The rest need version 5 of Harbor's rules.
 
-  /** The sender, if that is not the signing key's own account. `cosigners` sign for it beside that key. */
+  /** The sender, if the signing key does not control that alone. `cosigners` sign for it beside that key. */
   account?: string;
   cosigners?: readonly Signer[];
   /** The number under which the account's other keys have approved these operations and this memo. */
@@ -75,7 +75,7 @@ export function expiryOf(id: string): number {
 /** Writes the plain scheme wherever that will do, since it is smaller and every ledger takes it. */
 function writeSigner(out: Writer, publicKey: string | undefined, { account, cosigners, proposal, payer }: Draft): void {
   const own = publicKey && addressOf(publicKey);
-  const isAlone = (account ?? own) === own && !cosigners?.length && !proposal && payer === undefined;
+  const isAlone = account === undefined && !cosigners?.length && !proposal && payer === undefined;
   if (publicKey && isEd25519(publicKey) && isAlone) out.byte(schemeEd25519).hash(publicKey);
   else
     out
