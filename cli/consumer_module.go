@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/app"
+	"harbor/app/schema"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/crosschain/provider/votes"
@@ -94,6 +95,9 @@ func (f *funding) readSettings() error {
 func (f *funding) initialize(tree *state.Tree, application *app.Application, version uint32, launcher chain.Address) error {
 	if f.predecessor != "" {
 		return nil
+	}
+	if err := schema.CheckDistinct([]byte(f.settings), func(name string) string { return name }); err != nil {
+		return fmt.Errorf("--init: %w", err)
 	}
 	draft := tree.Draft()
 	defer draft.Discard()

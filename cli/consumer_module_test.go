@@ -50,6 +50,7 @@ func TestALaunchReadsItsSettingsAsEditorsSaveThem(t *testing.T) {
 		file(""):                   "settings.json is empty",
 		file("\r\n"):               "settings.json is empty",
 		file("{\n\"least\": 10,}"): "settings.json is not JSON",
+		`{"least":10,"least":1}`:   `"least" appears twice`,
 		"settings.json":            "write @ before its name",
 	} {
 		_, failure := launch(flag)

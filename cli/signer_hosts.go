@@ -18,6 +18,7 @@ import (
 
 func (p *program) signerAllowCommand() *cobra.Command {
 	var host signerhost.Host
+	var allowsFuture bool
 	command := &cobra.Command{
 		Use:   "allow HOST ID",
 		Short: "Let one of the validator's hosts use this signer",
@@ -25,13 +26,16 @@ func (p *program) signerAllowCommand() *cobra.Command {
 "harbor validator use-signer" printed on that host. Running it again replaces what the host is allowed.`,
 		Example: "  harbor signer allow host-a 5d1f0c7be2a94f3386d07e1b9c45aa20f6e8d31b7a90c4e25f1d68b3a7c90e42 --ledger quill,tessel",
 		Args:    console.Arguments("HOST", "ID"),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(command *cobra.Command, args []string) error {
 			s, err := p.signerHome("")
 			if err != nil {
 				return err
 			}
 			if err := host.ID.UnmarshalText([]byte(args[1])); err != nil {
 				return fmt.Errorf("%.80q is no host's ID; `harbor validator use-signer` prints that", args[1])
+			}
+			if err := p.checkLedgersExist(command.Context(), host.Ledgers); err != nil && !allowsFuture {
+				return err
 			}
 			if err := signerhost.EditConfig(s.Home, func(c *signerhost.Config) { c.Hosts[args[0]] = host }); err != nil {
 				return err
@@ -40,6 +44,7 @@ func (p *program) signerAllowCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringSliceVar(&host.Ledgers, "ledger", nil, "the `names` or ids of the only ledgers that it may sign on (default all)")
+	futureLedgersFlag(command, &allowsFuture)
 	return command
 }
 

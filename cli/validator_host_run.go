@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -15,7 +16,7 @@ import (
 )
 
 func (p *program) validatorRunCommand() *cobra.Command {
-	var supervised, all bool
+	var supervised, all, allowsFuture bool
 	var placement supervisor.Placement
 	command := &cobra.Command{
 		Use:   "run [NAME]",
@@ -46,6 +47,11 @@ They are saved in validator.toml, so they hold at later starts too.`,
 			if !all && len(placement.Only)+len(placement.Except) == 0 {
 				placement.Only, placement.Except = h.Only, h.Except
 			}
+			if named := slices.Concat(placement.Only, placement.Except); !allowsFuture && h.Signer != "" && !slices.Equal(named, slices.Concat(h.Only, h.Except)) {
+				if err := p.checkLedgersExist(ctx, named); err != nil {
+					return err
+				}
+			}
 			if err := h.place(ctx, placement); err != nil {
 				return err
 			}
@@ -58,6 +64,7 @@ They are saved in validator.toml, so they hold at later starts too.`,
 	flags.StringSliceVar(&placement.Except, "except", nil, "leave the ledgers with these `names` or ids to other hosts")
 	flags.BoolVar(&all, "all", false, "undo an earlier --only or --except")
 	command.MarkFlagsMutuallyExclusive("only", "except", "all")
+	futureLedgersFlag(command, &allowsFuture)
 	supervisedFlag(command, &supervised)
 	return command
 }

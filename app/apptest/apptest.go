@@ -36,7 +36,9 @@ type Funds map[string]uint64
 
 // Address returns the account that the kit gives a name.
 func Address(name string) chain.Address {
-	return chain.KeyFromSeed(sha256.Sum256([]byte(name))).Address()
+	account := chain.KeyFromSeed(sha256.Sum256([]byte(name))).Address()
+	named.Store(account, true)
+	return account
 }
 
 // A Ledger is an application with its state.

@@ -57,6 +57,7 @@ func (l *Ledger) advance(span chain.Duration, txs []Tx) []Result {
 			l.t.Fatalf("two runs of block %d gave %s: %s", l.moment.Height, difference, advice)
 		}
 	}
+	l.checkKeyless(final.results)
 	// Few tests look at this result, and they would only see that something did not happen.
 	if test, logs := l.t.(interface{ Log(...any) }); logs && final.results[len(final.results)-1].Err != nil {
 		test.Log(l.everyBlockFailed(final.results[len(final.results)-1].Err))
