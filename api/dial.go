@@ -45,8 +45,12 @@ func NewHTTPClient() *http.Client {
 
 // Dial returns the unverified API of the node at a URL. It connects at the first call.
 func Dial(client *http.Client, nodeURL string) harborv1.LedgerServiceClient {
+	return dial(waryClient{joiningClient{client}}, nodeURL)
+}
+
+func dial(client connect.HTTPClient, nodeURL string) harborv1.LedgerServiceClient {
 	// Hashes and signatures do not compress, so gzip would only cost both ends time.
-	return harborv1.NewLedgerServiceClient(waryClient{joiningClient{client}}, strings.TrimRight(nodeURL, "/"),
+	return harborv1.NewLedgerServiceClient(client, strings.TrimRight(nodeURL, "/"),
 		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(MaxResponseBytes), connect.WithCodec(answerCodec{}))
 }
 

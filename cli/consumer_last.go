@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -118,13 +117,11 @@ func (p *program) findLastState(ctx context.Context, ledger *client.Ledger, reco
 
 func (p *program) publishedState(ctx context.Context, ledger *client.Ledger, end *provider.End) (*lastState, error) {
 	return throughScratchFile(ledger, func(path string) (*chain.Header, error) {
-		if err := p.fetchByRoot(ctx, end.State, path); err != nil {
+		holders, err := p.ledger(ctx, chain.ProviderName)
+		if err != nil {
 			return nil, err
 		}
-		fetched, err := supervisor.OpenLastState(path, ledger.Domain())
-		if err == nil && fetched.Header.Hash() != end.Hash {
-			err = errors.New("the state comes with the header of another block")
-		}
+		fetched, err := supervisor.FetchLastState(ctx, holders, ledger.Domain(), end, path)
 		return &fetched.Header, err
 	})
 }

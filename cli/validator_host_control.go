@@ -147,7 +147,7 @@ func (p *program) signingKeysOf(ctx context.Context, peers []string) ([]chain.Pu
 func describeSupervisor(w io.Writer, status *supervisor.Status) {
 	console.Row(w, "LEDGER", "PID", "HEIGHT", "PEERS", "MISSED", "CRASHES", "CONDITION")
 	var whole []remotesigner.Ledger
-	for _, node := range status.Nodes {
+	for _, node := range status.AllNodes() {
 		var height, peers any = "-", "-"
 		if node.Report != nil {
 			height, peers = node.Report.Height, node.Report.Peers

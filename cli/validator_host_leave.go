@@ -63,13 +63,13 @@ func (p *program) leave(ctx context.Context, o *operating, wait time.Duration) e
 	}
 	told := map[chain.LedgerID]bool{}
 	_, err = h.await(ctx, wait, "safe to stop", func(status *supervisor.Status) bool {
-		for _, node := range status.Nodes {
+		for _, node := range status.AllNodes() {
 			if node.SafeToStop && !node.Elsewhere && !told[node.LedgerID] {
 				told[node.LedgerID] = true
 				p.Progress("The node of %s is safe to stop.", node.Ledger)
 			}
 		}
-		return status.Ready && !slices.ContainsFunc(status.Nodes, func(node supervisor.Node) bool { return !node.SafeToStop })
+		return status.Ready && !slices.ContainsFunc(status.AllNodes(), func(node supervisor.Node) bool { return !node.SafeToStop })
 	})
 	if err == nil && len(h.Only)+len(h.Except) > 0 {
 		p.Progress("That goes for this host. Keep the signer running until `harbor validator status` says so on the others too.")

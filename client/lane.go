@@ -117,7 +117,7 @@ func (s *Sender) stream(ctx context.Context, lane *lane, alone bool) error {
 	n := lane.node
 	if alone {
 		var err error
-		if n, err = nodes.DialAlone(ctx, n.URL); err != nil {
+		if n, err = s.ledger.pool.DialAlone(ctx, n.URL); err != nil {
 			return err
 		}
 	}

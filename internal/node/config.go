@@ -51,6 +51,8 @@ type Config struct {
 	Renewed func() (*light.Checkpoint, chain.Duration)
 	// Retired is set if the ledger is already known to have ended.
 	Retired *Retirement
+	// LastState, if set, is the path of the state at Retired's end. The node starts from it, and needs no Application.
+	LastState string
 	// KeepBlocks is how many blocks to keep at least, or 0 to keep all.
 	KeepBlocks uint64
 	// Index keeps an index of accounts, so that finding one's history takes no pass over the whole log. It is off by

@@ -68,6 +68,7 @@ type Node struct {
 	newest     atomic.Pointer[ledger.Head]
 	retirement atomic.Pointer[Retirement]
 	isUnread   atomic.Bool
+	lodgers    atomic.Pointer[map[chain.LedgerID]Lodger]
 	// claimedBefore is the keptEnding.Claimed with which the node started.
 	claimedBefore atomic.Uint64
 	// verifying admits one batch of signatures at a time, and delivering one packet or piece of evidence,

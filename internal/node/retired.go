@@ -1,5 +1,10 @@
 package node
 
+import (
+	"io"
+	"os"
+)
+
 // A Retirement is the provider's word that the node's ledger is retired. A ledger that was halted never hears it.
 type Retirement struct {
 	// Reached is the height of the newest block that the provider has read. Ended means that it has recorded that block as the last.
@@ -13,6 +18,13 @@ func (n *Node) Retire(r *Retirement) {
 	if r != nil {
 		n.retirement.Store(r)
 	}
+}
+
+func (c *Config) lastState() func() (io.ReadCloser, error) {
+	if c.LastState == "" {
+		return nil
+	}
+	return func() (io.ReadCloser, error) { return os.Open(c.LastState) }
 }
 
 // mayClose reports whether the ledger is retired, and this validator's node lacks no block that is known to exist.

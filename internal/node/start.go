@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -93,6 +94,7 @@ func (n *Node) startEngine() (err error) {
 		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, Tip: n.config.Tip, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
 		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Cores: n.config.Cores, Log: n.config.Log,
 		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work, Retired: n.isRetired, EndedBy: n.hasEndedBy,
+		LastState: n.config.lastState(), LastHeight: cmp.Or(n.config.Retired, new(Retirement)).Reached,
 		Segments: blockstore.Options{Unprune: n.config.Index},
 	})
 	if n.legacy = nil; err != nil {
@@ -133,7 +135,7 @@ func (n *Node) startAPI() (err error) {
 	}
 	n.api, err = server.Listen(n.config.APIListen, service{n}, server.Options{
 		FirstStates: n.config.FirstStates, Modules: n.config.Modules, OwnModules: n.config.OwnModules, Scratch: n.config.Dir,
-		Endorse: n.endorse, History: history, Metrics: n.metrics.registry, Root: n.pages(), Log: n.config.Log,
+		Endorse: n.endorse, Lodger: n.lodgerAPI, History: history, Metrics: n.metrics.registry, Root: n.pages(), Log: n.config.Log,
 	})
 	return err
 }

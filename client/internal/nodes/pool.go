@@ -82,7 +82,7 @@ func (c Config) Following(moves *atomic.Pointer[Placement], urls ...string) *Poo
 
 func (c Config) nodesAt(urls []string) (nodes []*Node) {
 	for _, url := range urls {
-		dial := func() harborv1.LedgerServiceClient { return api.Dial(c.HTTP, url) }
+		dial := func() harborv1.LedgerServiceClient { return api.DialLedger(c.HTTP, url, c.Domain.Ledger) }
 		nodes = append(nodes, &Node{url, sync.OnceValue(dial)})
 	}
 	return nodes
@@ -132,7 +132,7 @@ func (p *Pool) Status(ctx context.Context, n *Node) (*harborv1.GetStatusResponse
 }
 
 // DialAlone returns a node with a new connection of its own, which closes with ctx.
-func DialAlone(ctx context.Context, nodeURL string) (*Node, error) {
+func (c Config) DialAlone(ctx context.Context, nodeURL string) (*Node, error) {
 	parsed, err := api.ParseURL(nodeURL)
 	if err != nil {
 		return nil, err
@@ -146,6 +146,6 @@ func DialAlone(ctx context.Context, nodeURL string) (*Node, error) {
 	// Nothing is left to do about a failure to close.
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	client.Transport = connection
-	service := api.Dial(client, nodeURL)
+	service := api.DialLedger(client, nodeURL, c.Domain.Ledger)
 	return &Node{URL: nodeURL, Service: func() harborv1.LedgerServiceClient { return service }}, nil
 }

@@ -74,17 +74,42 @@ func (s *Snapshots) Heights() []uint64 { return slices.Clone(s.heights) }
 // Write saves a state, and calls rest after each piece. Unlike the other methods it may run on another goroutine, one call at a
 // time. Keep then puts the snapshot to use.
 func (s *Snapshots) Write(header *chain.CertifiedHeader, version *state.Version, rest func()) error {
+	return s.write(header.Header.Height, func(w io.Writer) error {
+		return snapshot.Write(restingWriter{w, rest, &s.isInterrupted}, version, codec.Encode(header))
+	})
+}
+
+// Plant adds a copy of a snapshot that the caller has proven, unless there is one of that height.
+func (s *Snapshots) Plant(height uint64, open func() (io.ReadCloser, error)) error {
+	if slices.Contains(s.heights, height) {
+		return nil
+	}
+	err := s.write(height, func(w io.Writer) error {
+		source, err := open()
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(w, source)
+		return errors.Join(err, source.Close())
+	})
+	if err != nil {
+		return err
+	}
+	return s.Keep(height)
+}
+
+func (s *Snapshots) write(height uint64, fill func(io.Writer) error) error {
 	file, err := s.fs.Open(unfinished)
 	if err != nil {
 		return err
 	}
-	if err = snapshot.Write(restingWriter{disk.Trickle(file), rest, &s.isInterrupted}, version, codec.Encode(header)); err == nil {
+	if err = fill(disk.Trickle(file)); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, s.fs.Remove(unfinished))
 	}
-	return s.fs.Rename(unfinished, snapshotName(header.Header.Height))
+	return s.fs.Rename(unfinished, snapshotName(height))
 }
 
 // ErrInterrupted is how Write fails after Interrupt.

@@ -14,6 +14,10 @@ import (
 // Condition says in a few words how a node from Status is doing.
 func (n *Node) Condition() string {
 	switch r := n.Report; {
+	case n.HoldsLastState && n.Held:
+		return "held, but needed until a validator in the set has its last state"
+	case n.HoldsLastState:
+		return "retired, and needed until a validator in the set has its last state"
 	case n.Elsewhere && n.Retired:
 		return "retired, and left to other hosts"
 	case n.Elsewhere && n.OnShift() == nil:
@@ -135,9 +139,12 @@ func (s *Status) absence() error {
 
 const providerUnread = "THE PROVIDER CANNOT BE READ, so no new ledger gets a node"
 
-// Advice returns what to try for the first node that cannot catch up, or nothing.
+// Advice returns what to try for the first node that cannot catch up or lacks a last state, or nothing.
 func (s *Status) Advice() string {
-	for _, n := range s.Nodes {
+	for _, n := range s.AllNodes() {
+		if n.LacksLastState != "" {
+			return fmt.Sprintf("this host lacks the last state of %s, on which that retired ledger's funds depend, so keep every old disk until it has come (%q)", n.Ledger, n.LacksLastState)
+		}
 		if n.Advice != "" {
 			return fmt.Sprintf("the node of %s cannot catch up: %s", n.Ledger, n.Advice)
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -69,6 +70,10 @@ type Node struct {
 	AwaitsLaunch bool `json:"awaits_launch,omitempty"`
 	// LostData means that the record of what was signed on the ledger is lost or a copy, and the node has yet to get over that.
 	LostData bool `json:"lost_data,omitempty"`
+	// HoldsLastState means that the validator has left, and that nobody in the set serves this retired ledger's last state and block yet.
+	HoldsLastState bool `json:"holds_last_state,omitempty"`
+	// LacksLastState is why this host has no copy of the state that the retired ledger's successor must start from.
+	LacksLastState string `json:"lacks_last_state,omitempty"`
 	// SafeToStop means that the validator has left, and this ledger can never again count on it.
 	SafeToStop bool `json:"safe_to_stop"`
 }
@@ -99,16 +104,21 @@ type Status struct {
 	Outdated bool              `json:"outdated,omitempty"`
 	Restart  *restartplan.Plan `json:"restart,omitempty"`
 	Nodes    []Node            `json:"nodes"`
-	Launches []Launch          `json:"launches"`
+	// Lodgers are the nodes of retired ledgers whose slots newer ones have taken.
+	Lodgers  []Node   `json:"lodgers,omitempty"`
+	Launches []Launch `json:"launches"`
 	// Host is the remote signer's name for this one, and SignerFailure why that signer did not answer.
 	Host          string `json:"host,omitempty"`
 	SignerFailure string `json:"signer_failure,omitempty"`
 	// Unread is why the supervisor has long been unable to read the provider, whose node is at work.
 	Unread string `json:"unread,omitempty"`
 	// Ready means that there is a node for every live ledger on the provider, and that each is at work.
-	// A retired ledger's node answers, unless it has crashed.
+	// A retired ledger's node answers, unless it has crashed, and the host has tried to get its last state.
 	Ready bool `json:"ready"`
 }
+
+// AllNodes returns the Nodes and then the Lodgers.
+func (s *Status) AllNodes() []Node { return slices.Concat(s.Nodes, s.Lodgers) }
 
 // A Control gives orders to the supervisor of one home. Where a method takes ledgers' names, none
 // means all. What it sets outlives a node's restart, but not the supervisor's.

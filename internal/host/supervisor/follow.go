@@ -37,8 +37,8 @@ func (t *tracker) follow(ctx context.Context) {
 	defer tasks.Wait()
 	// Each ledger that does not run here yet has a goroutine, so a large first state delays no other.
 	underWay := map[chain.LedgerID]sleep.Bell{}
-	// So does each retired one that has ever run here, until its last block is settled.
-	closing := map[chain.LedgerID]bool{}
+	// So does each retired one.
+	kept := map[chain.LedgerID]bool{}
 	keeper := t.provider.newModuleKeeper()
 	tasks.Go(func() { keeper.Run(ctx) })
 	for pause := t.provider.lookEvery(); ; {
@@ -57,9 +57,10 @@ func (t *tracker) follow(ctx context.Context) {
 		pause = t.provider.lookEvery()
 		keeper.Changed.Ring()
 		for _, id := range retired {
-			if genesis, err := t.Home.Genesis(id); err == nil && !closing[id] {
-				closing[id] = true
-				tasks.Go(func() { t.retirees.bringClosings(ctx, genesis) })
+			if l := t.fleet.ledger(id); !kept[id] {
+				kept[id] = true
+				tasks.Go(func() { t.retirees.bringClosings(ctx, l.genesis) })
+				tasks.Go(func() { t.retirees.keep(ctx, id) })
 			}
 		}
 		for _, id := range missing {
@@ -128,12 +129,16 @@ func (t *tracker) look(ctx context.Context) (missing, retired []chain.LedgerID, 
 		if isRetired {
 			retired = append(retired, listed.ID)
 		}
-		if l := t.fleet.ledger(listed.ID); l != nil && isRetired {
-			if err := t.retirees.readRecord(ctx, c, l, &listed); err != nil {
-				return nil, nil, err
-			}
-		} else if l == nil && !isRetired {
+		switch isListed := t.fleet.ledger(listed.ID) != nil; {
+		case isRetired && isListed:
+			err = t.retirees.readRecord(ctx, c, t.fleet.ledger(listed.ID), &listed)
+		case isRetired:
+			err = t.adopt(ctx, c, &listed)
+		case !isListed:
 			missing = append(missing, listed.ID)
+		}
+		if err != nil {
+			return nil, nil, err
 		}
 	}
 	t.fleet.refreshRelay()

@@ -14,6 +14,7 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/client/staking"
 	"harbor/codec"
 	"harbor/internal/host/home"
 	"harbor/internal/node/waitingroom"
@@ -67,12 +68,58 @@ func OpenLastState(path string, domain chain.Domain) (LastState, error) {
 func (s *LastState) Publish(h home.Home) error {
 	err := os.MkdirAll(h.States(), 0o700)
 	if err == nil {
-		err = os.Link(s.Path, h.StatePath(s.Header.State)+waitingroom.LastStateExtension)
+		err = os.Link(s.Path, publishedPath(h, s.Header.State))
 	}
 	if errors.Is(err, fs.ErrExist) {
 		return nil
 	}
 	return errors.Join(err, disk.SyncDir(h.States()))
+}
+
+func publishedPath(h home.Home, root chain.Hash) string {
+	return h.StatePath(root) + waitingroom.LastStateExtension
+}
+
+func isPublished(h home.Home, root chain.Hash) bool {
+	_, err := os.Stat(publishedPath(h, root))
+	return err == nil
+}
+
+// isAt goes by the height alone if a takeover has recorded no more.
+func (s *LastState) isAt(end *staking.End) bool {
+	return s.Header.Height == end.Height && (end.Hash == chain.Hash{} || end.Hash == s.Header.Hash())
+}
+
+// FetchLastState gets the state at a recorded end from the provider's nodes.
+func FetchLastState(ctx context.Context, holders *client.Ledger, domain chain.Domain, end *staking.End, path string) (LastState, error) {
+	if err := holders.GetFirstState(ctx, end.State, path); err != nil {
+		return LastState{}, err
+	}
+	return openStateAt(path, domain, end)
+}
+
+func openStateAt(path string, domain chain.Domain, end *staking.End) (LastState, error) {
+	fetched, err := OpenLastState(path, domain)
+	if err == nil && !fetched.isAt(end) {
+		err = errors.New("the state comes with the header of another block")
+	}
+	return fetched, err
+}
+
+// publishFromOthers also asks the ledger's own nodes, which may run on other hosts than the provider's.
+func publishFromOthers(ctx context.Context, h home.Home, end *staking.End, holders, nodes *client.Ledger) error {
+	path := retiredPath(h, nodes.Domain().Ledger, ".fetched")
+	defer func() { _ = os.Remove(path) }() // What stays is replaced by the next try.
+	fetched, err := FetchLastState(ctx, holders, nodes.Domain(), end, path)
+	if err != nil {
+		if _, err = nodes.Export(ctx, path); err == nil {
+			fetched, err = openStateAt(path, nodes.Domain(), end)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return fetched.Publish(h)
 }
 
 var errNotReady = errors.New("the node is not ready")
@@ -81,7 +128,7 @@ var errNotReady = errors.New("the node is not ready")
 func KeepLastState(ctx context.Context, h home.Home, url string, genesis *chain.Genesis) error {
 	connections := api.NewHTTPClient()
 	defer connections.CloseIdleConnections()
-	own := api.Dial(connections, url)
+	own := api.DialLedger(connections, url, genesis.Ledger)
 	brief, cancel := context.WithTimeout(ctx, client.DefaultPatience)
 	defer cancel()
 	status, err := own.GetStatus(brief, &harborv1.GetStatusRequest{})

@@ -23,9 +23,9 @@ type ledger struct {
 	relayPaused atomic.Bool
 	// spared is what the node runs on, if the last restart did not come to this one.
 	spared atomic.Pointer[setup]
-	// keeping is held while its LastState is written, and guards keepFails.
-	keeping   sync.Mutex
-	keepFails bool
+	// lodging is set once a newer ledger has this one's slot.
+	lodging atomic.Pointer[lodging]
+	custody
 	// remote is the node as the relay sees it, at the URL remoteAt. The fleet's mu guards both.
 	remote   relay.Node
 	remoteAt string
@@ -40,7 +40,7 @@ type fleet struct {
 	sharing sync.Mutex
 
 	mu sync.Mutex
-	// ledgers is in order of id, with at most one for each slot.
+	// ledgers is in order of id. Of those with one slot, all but the newest are lodgers.
 	ledgers   []*ledger
 	closed    bool
 	relay     *relay.Relay
@@ -50,28 +50,29 @@ type fleet struct {
 	blockedAll []chain.PublicKey
 }
 
-// admit lists a ledger under the operator's standing orders, and returns those whose place it takes.
-func (f *fleet) admit(l *ledger, held bool) (displaced []*ledger) {
+// admit lists a ledger under the operator's standing orders. It returns the entry that it replaces, if any, and the ledger
+// whose ports it takes.
+func (f *fleet) admit(l *ledger, held bool) (replaced, displaced *ledger) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	l.held, l.blocked = held, f.blockedAll
 	l.relayPaused.Store(f.pausedAll)
-	f.ledgers = slices.DeleteFunc(f.ledgers, func(old *ledger) bool {
+	for _, old := range f.ledgers {
 		switch {
 		case old.genesis.Ledger == l.genesis.Ledger:
-			l.held, l.blocked = old.state().held, old.state().blocked
-		case old.genesis.Slot == l.genesis.Slot:
-			old.log.Info("a new ledger takes this retired one's ports", "new", l.genesis.Name)
-		default:
-			return false
+			l.held, l.blocked, replaced = old.state().held, old.state().blocked, old
+		case old.genesis.Slot != l.genesis.Slot:
+		case old.genesis.ProviderHeight > l.genesis.ProviderHeight:
+			l.lodging.Store(new(lodging))
+		case old.lodging.CompareAndSwap(nil, new(lodging)):
+			displaced = old
 		}
-		displaced = append(displaced, old)
-		return true
-	})
+	}
+	f.ledgers = slices.DeleteFunc(f.ledgers, func(old *ledger) bool { return old == replaced })
 	f.ledgers = append(f.ledgers, l)
 	slices.SortFunc(f.ledgers, func(a, b *ledger) int { return int(a.genesis.Ledger) - int(b.genesis.Ledger) })
 	f.updateRelay()
-	return displaced
+	return replaced, displaced
 }
 
 func (f *fleet) all() []*ledger {

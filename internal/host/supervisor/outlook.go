@@ -71,6 +71,12 @@ func (o *outlook) liveLedgers() []chain.LedgerID {
 	return o.live
 }
 
+func (o *outlook) hasLeft() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.leftBy > 0
+}
+
 // describe adds the launches to a status, and any lasting failure to read the provider.
 func (o *outlook) describe(status *Status) (live []chain.LedgerID, leftBy uint64) {
 	o.mu.Lock()

@@ -29,6 +29,8 @@ type order struct {
 	Ended bool `json:"ended,omitempty"`
 	// Addresses is where the provider has each validator, by name.
 	Addresses map[string]string `json:"addresses,omitempty"`
+	// Lodgers are the retired ledgers that had this one's slot.
+	Lodgers map[chain.LedgerID]node.Lodger `json:"lodgers,omitempty"`
 	// Unread means that the supervisor cannot read this node, which is the provider's.
 	Unread bool `json:"unread,omitempty"`
 	// Concerns, by ledger, are for that node to serve as metrics.
@@ -42,6 +44,8 @@ type order struct {
 	Ledger chain.LedgerID `json:"ledger,omitempty"`
 	// Home, in the first order of a confined node, takes the place of the real one.
 	Home home.Home `json:"home,omitempty"`
+	// LastState, in the first order, is the root of the published state from which to serve an ended ledger without its application.
+	LastState chain.Hash `json:"last_state,omitzero"`
 	// Signs, in the first order, means that the supervisor serves a signer. One of 0.3 does not, while it rolls its nodes to this release.
 	Signs bool `json:"signs,omitempty"`
 }

@@ -12,7 +12,7 @@ import (
 func (f *fleet) reconnect() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	hasMoved := func(l *ledger) bool { return !l.isElsewhere() && l.remoteAt != f.setups.nodeOf(l).API }
+	hasMoved := func(l *ledger) bool { return !l.isElsewhere() && !l.isLodger() && l.remoteAt != f.setups.nodeOf(l).API }
 	// The host that leads on the provider cannot fetch the reports of consumers that run here, so this one sends them.
 	mode := relay.Lazy
 	if !f.setups.config.Load().signsOn(f.ledgers[0].genesis) {
@@ -60,7 +60,7 @@ func (f *fleet) updateRelay() {
 	consumers := map[chain.LedgerID]relay.Node{}
 	var paused []chain.LedgerID
 	for _, l := range f.ledgers[1:] {
-		if l.isElsewhere() {
+		if l.isElsewhere() || l.isLodger() {
 			continue
 		}
 		if l.relayPaused.Load() {

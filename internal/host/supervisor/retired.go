@@ -1,22 +1,19 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"harbor/chain"
 	"harbor/client"
 	"harbor/client/staking"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/home"
-	"harbor/internal/sleep"
 )
 
 // A retired ledger's node may still fetch blocks from its peers, so its copy is compared with it this often.
 const keepEvery = 2 * time.Second
-
-// restPerWork keeps a large copy that cannot be finished, as on a full disk, from taking the host.
-const restPerWork = 10
 
 // A retirement is the provider's record of a retired ledger.
 type retirement struct {
@@ -24,6 +21,25 @@ type retirement struct {
 	End *staking.End `json:"end,omitempty"`
 	// Settled means that End is set, or that a successor has launched under rules that recorded none.
 	Settled bool `json:"settled,omitempty"`
+	// Succeeded means that a successor has launched.
+	Succeeded bool `json:"succeeded,omitempty"`
+}
+
+// readEnd leaves the record as it is if it fails.
+func (r *retirement) readEnd(ctx context.Context, c *client.Client) error {
+	if r.Succeeded && r.End != nil {
+		return nil
+	}
+	lineage, err := client.Query(ctx, c.Provider(), staking.LineageQuery, staking.LedgerRequest{ID: r.ID})
+	if err == nil {
+		r.End, r.Succeeded = cmp.Or(r.End, lineage.Value.End), r.Succeeded || lineage.Value.Successor != nil
+		r.Settled = r.Settled || r.End != nil || r.Succeeded
+	}
+	return err
+}
+
+func (r *retirement) save(h home.Home) error {
+	return home.WriteJSON(retiredPath(h, r.ID, recordExtension), r)
 }
 
 // tell adds to an order what the ledger's node is to know.
@@ -45,21 +61,14 @@ type retirees struct {
 	setups   *setups
 	fleet    *fleet
 	provider *ownProvider
-	// changed wakes keepLastStates.
-	changed sleep.Bell
+	outlook  *outlook
 }
 
 // readRecord brings a retired ledger's record up to date. Its node hears of the retirement even if the rest cannot be read.
-func (r *retirees) readRecord(ctx context.Context, c *client.Client, l *ledger, listed *staking.Ledger) (err error) {
-	record := &retirement{Ledger: *listed}
-	if l.isSettled() {
-		record.End, record.Settled = l.retired.Load().End, true
-	} else {
-		var lineage client.Answer[staking.Lineage]
-		if lineage, err = client.Query(ctx, c.Provider(), staking.LineageQuery, staking.LedgerRequest{ID: listed.ID}); err == nil {
-			record.End, record.Settled = lineage.Value.End, lineage.Value.End != nil || lineage.Value.Successor != nil
-		}
-	}
+func (r *retirees) readRecord(ctx context.Context, c *client.Client, l *ledger, listed *staking.Ledger) error {
+	record := new(*cmp.Or(l.retired.Load(), new(retirement)))
+	record.Ledger = *listed
+	err := record.readEnd(ctx, c)
 	r.retire(l, record)
 	return err
 }
@@ -67,11 +76,11 @@ func (r *retirees) readRecord(ctx context.Context, c *client.Client, l *ledger, 
 // retire marks a ledger that the provider has retired, and tells its node. The record goes on the disk, since
 // after a restart the node and the relay are at work before the provider has been read.
 func (r *retirees) retire(l *ledger, record *retirement) {
-	if old := l.retired.Swap(record); old == nil || old.ReportedHeight != record.ReportedHeight || old.Settled != record.Settled {
-		if err := home.WriteJSON(retiredPath(r.Home, record.ID, recordExtension), record); err != nil {
+	if old := l.retired.Swap(record); old == nil || old.ReportedHeight != record.ReportedHeight || old.End != record.End || old.Succeeded != record.Succeeded {
+		if err := record.save(r.Home); err != nil {
 			l.log.Warn("its retirement could not be noted in the home", "cause", err)
 		}
-		r.changed.Ring()
+		l.changed.Ring()
 	}
 	l.tellRetired()
 }
@@ -85,53 +94,28 @@ func recallRetirement(h home.Home, genesis *chain.Genesis) *retirement {
 	return record
 }
 
-// keepLastStates keeps a LastState of each retired ledger, until ctx ends.
-func (r *retirees) keepLastStates(ctx context.Context) {
-	for {
-		var again <-chan time.Time
-		began := time.Now()
-		for _, l := range r.fleet.all() {
-			if l.retired.Load() != nil {
-				r.keepLastState(ctx, l)
-				again = time.After(max(keepEvery, restPerWork*time.Since(began)))
-			}
-		}
-		select {
-		case <-again:
-		case <-r.changed:
-		case <-ctx.Done():
-			return
-		}
+// adopt lists a retired ledger that has never run on this host. Its record is stored first, so that its node is never a voter.
+func (t *tracker) adopt(ctx context.Context, c *client.Client, listed *staking.Ledger) error {
+	genesis, err := client.Query(ctx, c.Provider(), provider.GenesisQuery, provider.LedgerRequest{ID: listed.ID})
+	if err != nil {
+		return err
 	}
+	record := &retirement{Ledger: *listed}
+	if err := record.readEnd(ctx, c); err != nil {
+		return err
+	}
+	if err := record.save(t.Home); err != nil {
+		return err
+	}
+	if err := t.Home.SaveGenesis(genesis.Value); err != nil {
+		return err
+	}
+	t.Log.Info("fetching a retired ledger, to keep it readable", "ledger", listed.Name)
+	t.starter.add(false, genesis.Value)
+	l := t.fleet.ledger(listed.ID)
+	l.isAdopted.Store(true)
+	t.retirees.retire(l, record)
+	return nil
 }
 
-// keepLastState warns once of a run of failures. The watch reports a node that is down.
-func (r *retirees) keepLastState(ctx context.Context, l *ledger) {
-	l.keeping.Lock()
-	defer l.keeping.Unlock()
-	err := errNotReady
-	if l.state().process != nil {
-		err = KeepLastState(ctx, r.Home, r.setups.nodeOf(l).API, l.genesis)
-	}
-	if record := l.retired.Load(); record != nil && record.End != nil {
-		if kept, unkept := ReadLastState(r.Home, l.genesis.Domain); unkept == nil && kept.Header.Height > 0 && kept.Header.State == record.End.State {
-			err = kept.Publish(r.Home)
-		}
-	}
-	if errors.Is(err, errNotReady) || ctx.Err() != nil {
-		return
-	}
-	if err != nil && !l.keepFails {
-		l.log.Warn("the last state of this retired ledger could not be kept", "cause", err)
-	}
-	l.keepFails = err != nil
-}
-
-// vacate keeps the last state of the ledger whose ports a new one is about to take. That can be in the very block of its end.
-func (r *retirees) vacate(ctx context.Context, next *chain.Genesis) {
-	for _, l := range r.fleet.all() {
-		if l.genesis.Slot == next.Slot && l.genesis.ProviderHeight < next.ProviderHeight {
-			r.keepLastState(ctx, l)
-		}
-	}
-}
+func (r *retirees) vacate(context.Context, *chain.Genesis) {}

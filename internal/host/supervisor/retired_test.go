@@ -13,11 +13,10 @@ import (
 	"harbor/client/staking"
 	"harbor/internal/host/child"
 	"harbor/internal/host/home"
-	"harbor/internal/sleep"
 )
 
 func TestANodeThatStartsAsItsLedgerRetiresIsTold(t *testing.T) {
-	s := &retirees{Site: Site{Home: home.Home(t.TempDir())}, changed: sleep.NewBell()}
+	s := &retirees{Site: Site{Home: home.Home(t.TempDir())}}
 	l, orders := new(ledger), filepath.Join(t.TempDir(), "orders")
 	l.spawn = func([]chain.PublicKey) (*process, error) {
 		p := new(process)

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,8 @@ type runner struct {
 	delay  time.Duration
 	retry  *time.Timer
 	closed bool
+	// waits means that the last start ended in errWaits.
+	waits bool
 
 	// mu is held only briefly, so that a listing never waits for a stop.
 	mu sync.Mutex
@@ -79,6 +82,17 @@ func (r *runner) release() error {
 	r.change(func(s *runnerState) { s.held = false })
 	r.delay = 0
 	return r.start()
+}
+
+// errWaits is why a retired ledger's node has not started, if that is no fault. Only endWait tries again.
+var errWaits = errors.New("it waits")
+
+func (r *runner) endWait() {
+	r.acting.Lock()
+	defer r.acting.Unlock()
+	if r.waits {
+		_ = r.start() // A failure is logged, and tried again.
+	}
 }
 
 // hold kills the node and keeps it down.
@@ -149,6 +163,10 @@ func (r *runner) start() error {
 		return nil
 	}
 	p, err := r.spawn(state.blocked)
+	if r.waits = errors.Is(err, errWaits); r.waits {
+		r.change(func(s *runnerState) { s.process, s.lastCrash = nil, err.Error() })
+		return nil
+	}
 	if err != nil {
 		r.crashed(err.Error(), 0)
 		return err
@@ -179,11 +197,14 @@ func (r *runner) crashed(cause string, ran time.Duration) {
 	if r.retry != nil {
 		r.retry.Stop()
 	}
-	r.retry = time.AfterFunc(r.delay, func() {
-		r.acting.Lock()
-		defer r.acting.Unlock()
-		_ = r.start() // A failure is logged, and tried again.
-	})
+	r.retry = time.AfterFunc(r.delay, r.retryNow)
+}
+
+// retryNow starts a node that is down, unless it is held.
+func (r *runner) retryNow() {
+	r.acting.Lock()
+	defer r.acting.Unlock()
+	_ = r.start() // A failure is logged, and tried again.
 }
 
 func nextDelay(last, ran time.Duration) time.Duration {

@@ -41,9 +41,16 @@ func (s Site) serve(parent *child.Link) error {
 	if err != nil {
 		return err
 	}
+	standsIn := first.LastState != chain.Hash{}
+	if standsIn {
+		s.Application = func(name string) (*app.Application, error) { return &app.Application{Name: name, Version: 1}, nil }
+	}
 	config, err := s.Validator(genesis, first.Config)
 	if err != nil {
 		return err
+	}
+	if standsIn && first.Reached > 0 {
+		config.LastState = publishedPath(s.Home, first.LastState)
 	}
 	if first.Signs {
 		if err := connectToSigner(&config, first.Config.Signer != ""); err != nil {
@@ -124,6 +131,7 @@ func (o *obedience) apply(running *node.Node) error {
 	running.Block(next.Blocked)
 	running.Retire(next.retirement())
 	running.Locate(next.Addresses)
+	running.Lodge(next.Lodgers)
 	running.NoteUnread(next.Unread)
 	running.NoteConcerns(next.Concerns)
 	o.cores.hear(next.Machine)

@@ -22,7 +22,13 @@ type setups struct {
 
 func (s *setups) newest() *setup { return &setup{s.config.Load(), s.program.Load()} }
 
-func (s *setups) of(l *ledger) *setup { return cmp.Or(l.spared.Load(), s.newest()) }
+func (s *setups) of(l *ledger) *setup {
+	from := cmp.Or(l.spared.Load(), s.newest())
+	if at := l.lodging.Load(); at != nil {
+		return at.apply(from)
+	}
+	return from
+}
 
 // keepsOldProgram reports whether a restart would give a node another program.
 func (s *setups) keepsOldProgram(l *ledger) bool {

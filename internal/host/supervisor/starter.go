@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net"
 	"os"
@@ -13,33 +14,31 @@ import (
 	"harbor/chain"
 	"harbor/internal/host/child"
 	"harbor/internal/node"
+	"harbor/internal/sleep"
 )
 
 // A starter adds ledgers to the fleet, and starts each process of their nodes.
 type starter struct{ common }
 
-// add starts ledgers. A retired ledger stays readable until a newer one takes
-// its slot, and so its ports. Its data stays even then. One whose genesis was mended replaces itself.
+// add starts ledgers. A retired one whose slot a newer one takes runs on as a lodger. One whose genesis was mended replaces itself.
 func (s *starter) add(held bool, geneses ...*chain.Genesis) {
+	var starting []*ledger
 	for _, genesis := range geneses {
-		rivals := slices.Clone(geneses)
-		for _, l := range s.fleet.all() {
-			if l.genesis.Ledger != genesis.Ledger {
-				rivals = append(rivals, l.genesis)
-			}
-		}
-		if slices.ContainsFunc(rivals, func(other *chain.Genesis) bool {
-			return other.Slot == genesis.Slot && other.ProviderHeight > genesis.ProviderHeight
-		}) {
-			continue
-		}
-		l := &ledger{runner: runner{genesis: genesis, log: s.Log.With("ledger", genesis.Name)}}
+		l := &ledger{runner: runner{genesis: genesis, log: s.Log.With("ledger", genesis.Name)}, custody: custody{changed: sleep.NewBell()}}
 		l.keys, l.isLeftOut = l.keyHolder(), func() bool { return s.setups.of(l).config.leavesOut(genesis) }
 		l.retired.Store(recallRetirement(s.Home, genesis))
 		l.spawn = func(blocked []chain.PublicKey) (*process, error) { return s.spawn(l, blocked) }
-		for _, old := range s.fleet.admit(l, held) {
-			old.close()
+		replaced, displaced := s.fleet.admit(l, held)
+		if replaced != nil {
+			replaced.close()
 		}
+		if displaced != nil && !slices.Contains(starting, displaced) {
+			displaced.log.Info("a new ledger takes this retired one's ports, and passes on its calls", "new", genesis.Name)
+			starting = append(starting, displaced)
+		}
+		starting = append(starting, l)
+	}
+	for _, l := range starting {
 		_ = l.restart() // A failure is logged, and tried again.
 	}
 }
@@ -52,11 +51,22 @@ func StartsNode(arguments []string) bool {
 }
 
 func (s *starter) spawn(l *ledger, blocked []chain.PublicKey) (*process, error) {
+	if err := s.prepareRetired(l); err != nil {
+		return nil, err
+	}
 	from := s.setups.of(l)
 	genesis, config := l.genesis, from.config
 	program, err := s.setups.programFor(from.installed, config, genesis)
 	if err == nil {
 		err = s.prepareStart(program, config, genesis)
+	}
+	var lastState chain.Hash
+	if err != nil || l.state().looping {
+		if lastState = s.stateToStandIn(l); lastState != (chain.Hash{}) {
+			program, err = from.installed.or(s.Program), nil
+		} else if err != nil && l.isSettled() {
+			err = fmt.Errorf("%w for its last state or its program: %w", errWaits, err)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -75,13 +85,14 @@ func (s *starter) spawn(l *ledger, blocked []chain.PublicKey) (*process, error) 
 			p.used.Store(math.Float64bits(*n.Uses))
 			s.fleet.shareCores()
 			s.outlook.locate(l, p)
+			s.fleet.introduceLodgers()
 		}
 		if n.LacksState {
 			s.states.noteDamaged(genesis.FirstState)
 		}
 	}
 	command := child.Command{Program: program.path, Args: args, Env: withoutSecrets(validatorTuning()), TimerSlack: TimerSlack(usualNodes), Output: s.Output}
-	first := order{Config: config, Ledger: genesis.Ledger, Blocked: blocked, Signs: true}
+	first := order{Config: config, Ledger: genesis.Ledger, Blocked: blocked, Signs: true, LastState: lastState}
 	if record := l.retired.Load(); record != nil {
 		record.tell(&first)
 	}
@@ -105,6 +116,40 @@ func (s *starter) spawn(l *ledger, blocked []chain.PublicKey) (*process, error) 
 		err = errors.Join(err, service.close())
 	}
 	return p, err
+}
+
+// prepareRetired finds a lodger its ports. It returns errWaits for a retired ledger's node that could not start yet.
+func (s *starter) prepareRetired(l *ledger) error {
+	stored, _ := os.ReadDir(s.setups.nodeOf(l).Dir)
+	switch isRetired := l.retired.Load() != nil; {
+	case !isRetired && l.isLodger():
+		return fmt.Errorf("%w for the provider's record of its retirement", errWaits)
+	case isRetired && len(stored) == 0 && !s.Home.HasState(l.genesis.FirstState):
+		return fmt.Errorf("%w for a validator that has its first state", errWaits)
+	case !l.isLodger():
+		return nil
+	}
+	at, err := findLodging(l.genesis.Slot)
+	if err == nil {
+		l.lodging.Store(at)
+	}
+	return err
+}
+
+// stateToStandIn returns the root of an ended ledger's last state, if the host has that. Harbor's own program can then stand in for
+// one that is missing, outdated or broken. It runs no block, and serves all but the application's own queries.
+func (s *starter) stateToStandIn(l *ledger) (root chain.Hash) {
+	record := l.retired.Load()
+	if record == nil || record.End == nil {
+		return root
+	}
+	if end := record.End; end.Height == 0 || isPublished(s.Home, end.State) {
+		return end.State
+	}
+	if kept, err := ReadLastState(s.Home, l.genesis.Domain); err == nil && kept.isAt(record.End) && isPublished(s.Home, kept.Header.State) {
+		return kept.Header.State
+	}
+	return root
 }
 
 // askRules refuses a program that lacks the rules which a ledger is on, or the signer. Only its path is pinned, so it is asked afresh.

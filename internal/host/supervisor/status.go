@@ -59,7 +59,7 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	lacksNode := slices.ContainsFunc(live, func(id chain.LedgerID) bool {
 		return !slices.ContainsFunc(ledgers, func(l *ledger) bool { return l.genesis.Ledger == id })
 	})
-	status.Nodes = make([]Node, len(ledgers))
+	described := make([]Node, len(ledgers))
 	_ = each(ledgers, func(i int, l *ledger) error {
 		state, node := l.state(), s.setups.nodeOf(l)
 		node.RelayPaused, node.Retired = l.relayPaused.Load(), l.retired.Load() != nil
@@ -70,7 +70,8 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 			node.OwesClosing = !node.Elsewhere && node.Report.owesClosing(state, node.Retired, l.isSettled())
 			node.AwaitsLaunch = leftBy > 0 && l.genesis.Ledger == chain.ProviderID && lacksNode
 			node.LostData = whole.Ledger(node.LedgerID).Lost || config.Signer == "" && signed.Inspect(s.Home, node.LedgerID).Lost
-			isNeeded := node.OwesClosing || node.AwaitsLaunch
+			node.HoldsLastState = leftBy > 0 && s.retirees.mayHoldOnlyCopy(l, node.Report)
+			isNeeded := node.OwesClosing || node.AwaitsLaunch || node.HoldsLastState
 			node.SafeToStop = leftBy > 0 && !isNeeded && (node.Retired || node.Elsewhere || state.process.handedOver(ctx, node.Report, leftBy))
 		}
 		if ask && !node.Retired {
@@ -78,11 +79,23 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 				node.Lacks = s.upgradeLacked(l, node.Report, record)
 			}
 		}
+		if lack := l.lack.Load(); lack != nil {
+			node.LacksLastState = *lack
+		}
 		state.describe(&node)
-		status.Nodes[i] = node
+		described[i] = node
 		return nil
 	})
-	status.Ready = status.isReady(live)
+	isFetching := false
+	for i, l := range ledgers {
+		isFetching = isFetching || l.isAdopted.Load()
+		if l.isLodger() {
+			status.Lodgers = append(status.Lodgers, described[i])
+		} else {
+			status.Nodes = append(status.Nodes, described[i])
+		}
+	}
+	status.Ready = !isFetching && status.isReady(live)
 	return status
 }
 

@@ -81,7 +81,7 @@ func newSupervisor(options Options, config *Config) *supervisor {
 		Home: s.Home, Log: s.Log, CheckHome: checkHome, Published: s.provider.published, Holders: func() []*signingkeys.Holder { return keyHolders(s.fleet.all()) },
 	}
 	s.states = &firstStates{Site: site, setups: s.setups, fleet: s.fleet, wanted: sleep.NewBell()}
-	s.retirees = &retirees{Site: site, setups: s.setups, fleet: s.fleet, provider: s.provider, changed: sleep.NewBell()}
+	s.retirees = &retirees{Site: site, setups: s.setups, fleet: s.fleet, provider: s.provider, outlook: s.outlook}
 	s.roller = &roller{common: s.common}
 	s.restart = restartplan.Resume(s.Home, s.Log, func(ctx context.Context) (path, version string, _ error) {
 		_, installed, err := s.roller.readInstallation(ctx)
@@ -135,7 +135,6 @@ func Run(ctx context.Context, options Options) (err error) {
 	tasks.Go(func() { tracker.follow(ctx) })
 	tasks.Go(func() { s.watch(ctx) })
 	tasks.Go(func() { diskwatch.Run(ctx, s.Log, func() string { return s.setups.config.Load().dataFolder(s.Home) }) })
-	tasks.Go(func() { s.retirees.keepLastStates(ctx) })
 	tasks.Go(func() { s.reportReady(ctx) })
 	if s.restart.Await(ctx) {
 		err = ErrRestart

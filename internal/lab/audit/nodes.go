@@ -63,7 +63,7 @@ func surveyNodes(ctx context.Context, client *http.Client, ledger netview.Ledger
 	group.SetLimit(askAtOnce)
 	for _, url := range urls {
 		group.Go(func() error {
-			w := witness{url: url, service: api.Dial(client, url)}
+			w := witness{url: url, service: api.DialLedger(client, url, ledger.Domain().Ledger)}
 			headers, err := w.headers(ctx, ledger.Domain(), uint64(headerBudget/len(urls)))
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -92,7 +92,7 @@ func (w *witness) headers(ctx context.Context, domain chain.Domain, count uint64
 		return nil, err
 	}
 	if status.Network != domain.Network.String() || chain.LedgerID(status.LedgerId) != domain.Ledger {
-		return nil, errors.New("the node serves another ledger, as it does once a retired one's slot is used again")
+		return nil, errors.New("the node serves another ledger")
 	}
 	w.height, w.isBehind = status.Height, !status.Node.GetCaughtUp()
 	for from := max(status.FirstHeight, w.height-min(w.height, count-1), 1); from <= w.height; {

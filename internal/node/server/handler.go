@@ -30,6 +30,8 @@ type Options struct {
 	Endorse func(description string) ([]chain.Endorsement, error)
 	// History is nil unless the node keeps an index.
 	History *History
+	// Lodger, if set, returns the address of a retired ledger's node whose calls this one passes on, or nothing.
+	Lodger func(chain.LedgerID) string
 	// Metrics is served at /metrics, and Root at every path that is not the API's.
 	Metrics prometheus.Gatherer
 	Root    http.Handler
@@ -58,6 +60,9 @@ func newRoutes(node Node, options Options) http.Handler {
 	}
 	if options.Root != nil {
 		mux.Handle("/", options.Root)
+	}
+	if options.Lodger != nil {
+		return withLodgers(mux, options.Lodger)
 	}
 	return mux
 }

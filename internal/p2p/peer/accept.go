@@ -78,6 +78,14 @@ func (m *Mesh) arrive(conn *net.TCPConn, room int) {
 		return m.self.tls, err
 	}}
 	m.workers.Go(func() {
+		if lodger := m.lodgerFor(ctx, conn); lodger != "" {
+			m.mu.Lock()
+			m.dismiss(a)
+			m.mu.Unlock()
+			close(a.done)
+			m.passOn(conn, lodger)
+			return
+		}
 		id, err := m.handshake(ctx, conn, config, "")
 		if err != nil {
 			m.log.report("peer not accepted", err, "address", conn.RemoteAddr())

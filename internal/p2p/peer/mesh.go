@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbor/chain"
@@ -68,6 +69,8 @@ type Mesh struct {
 	listener *net.TCPListener
 	log      *quietLog
 	counters counters
+	// passedOn counts the connections to lodgers.
+	passedOn atomic.Int32
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -82,6 +85,7 @@ type Mesh struct {
 	arrivals []*arrival // oldest first
 	// mismatches is by dialled address.
 	mismatches map[string]mismatch
+	lodgers    map[chain.LedgerID]string
 }
 
 // timing holds the periods that a mesh works by.
