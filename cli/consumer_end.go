@@ -17,6 +17,7 @@ import (
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
+	"harbor/internal/host/supervisor"
 	"harbor/internal/sleep"
 )
 
@@ -95,9 +96,13 @@ func (p *program) blockToEndAt(ctx context.Context, record *provider.Ledger, val
 	if err != nil && !force {
 		return nil, fmt.Errorf("%w; start it, or give those blocks up with --force", err)
 	}
+	if own == nil && force {
+		// No node may ever have started. An empty folder does not show that, since every restored host has one.
+		own = new(supervisor.LastState)
+	}
 	last, err := p.findLastState(ctx, ledger, record, end, own)
 	if err != nil {
-		return nil, fmt.Errorf("no state of %s is at hand (%w); start a node of it, or run this on the validator's host", record.Name, err)
+		return nil, fmt.Errorf("no state of %s is at hand (%w); start a node of it, or run this on the validator's host; if none has ever started, pass --force", record.Name, err)
 	}
 	switch claimed := leastEnd(ctx, ledger, record, h, config); {
 	case last.Height < record.ReportedHeight:

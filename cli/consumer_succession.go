@@ -60,12 +60,13 @@ func (f *funding) prepareTakeOver(ctx context.Context, claim chain.Succession, f
 	if file.network != (chain.Hash{}) && file.network != ledger.Domain().Network {
 		return errors.New("the exported ledger is of another network; pass --copy")
 	}
-	if err := file.tieTo(ledger.Domain(), &retired.Ledger); err != nil {
-		return fmt.Errorf("%w, or pass --copy for a ledger with a currency of its own", err)
-	}
 	end, err := p.awaitEnd(ctx, line.Heir, p.closedBy(ctx, &retired.Ledger))
 	if err != nil && !errors.Is(err, errNoEndsYet) {
 		return err
+	}
+	forgetPast(end, &retired.Ledger)
+	if err := file.tieTo(ledger.Domain(), &retired.Ledger); err != nil {
+		return fmt.Errorf("%w, or pass --copy for a ledger with a currency of its own", err)
 	}
 	isStale := false
 	switch last, err := p.findLastState(ctx, ledger, &retired.Ledger, end, nil); {
@@ -89,6 +90,13 @@ func (f *funding) prepareTakeOver(ctx context.Context, claim chain.Succession, f
 	}
 	p.Progress("It takes over the currency of %s, what that held of others, and its transfers in flight.", line.Name)
 	return nil
+}
+
+// forgetPast leaves out the blocks after a ledger's end, which a provider before version 6 of the rules may have read.
+func forgetPast(end *provider.End, retired *provider.Ledger) {
+	if end != nil {
+		retired.ReportedHeight = min(retired.ReportedHeight, end.Height)
+	}
 }
 
 // tieTo makes the file's height one of the retired ledger, by which readers will judge that ledger's blocks. Another

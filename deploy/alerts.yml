@@ -201,7 +201,7 @@ groups:
 
       - alert: HarborLeaseRunningOut
         expr: >-
-          harbor_update_lag_seconds > harbor_lease_left_seconds / 3 and harbor_halted == 0
+          harbor_update_lag_seconds > harbor_trust_period_seconds / 4 and harbor_halted == 0
           unless harbor_retired == 1
         labels: { severity: warn }
         annotations:

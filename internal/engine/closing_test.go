@@ -1,13 +1,14 @@
 package engine_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/knownbug"
 	"harbor/internal/p2p/wire"
 )
 
@@ -54,17 +55,47 @@ func TestOnlyAValidatorThatCannotHaveCommittedALaterBlockClosesALedger(t *testin
 	}
 }
 
+// closers asks the members for their closings for a while, as supervisors do, and counts those of each block.
+func (c *cluster) closers(members ...*member) map[chain.Hash]int {
+	for range 30 {
+		for _, m := range members {
+			closingsOf(m)
+		}
+		c.pass(2 * time.Second)
+	}
+	counts := map[chain.Hash]int{}
+	for _, m := range members {
+		counts[m.Head().Hash] += len(closingsOf(m))
+	}
+	return counts
+}
+
 func TestALedgerThatRetiresUnderALockIsClosedOnceVotesGetThrough(t *testing.T) {
 	c := haltWithout(t, chain.KindCommit)
+	locked := c.members[0].Head().Height + 1
 	c.retired, c.loses = true, nil
-	c.pass(30 * time.Second)
-	closed := 0
-	for _, m := range c.members {
-		closed += len(closingsOf(m))
+	require.GreaterOrEqual(t, c.closers(c.members...)[c.members[0].Head().Hash], 3)
+	require.Equal(t, locked, c.members[0].Head().Height, "the locked block may have been final, and no other follows it")
+}
+
+func TestALedgerIsClosedWhereverInARoundHalfItsValidatorsWereCutOff(t *testing.T) {
+	for votes := range 24 {
+		c, _ := newConsumerCluster(t)
+		c.until(func() bool { return c.members[0].Head().Height > 2 })
+		passed := 0
+		c.loses = func(l letter, m *wire.Message) bool {
+			if m.Vote != nil {
+				passed++
+			}
+			return passed > votes && (l.from < 2) != (l.to < 2)
+		}
+		c.until(func() bool { return passed > votes })
+		c.pass(5 * time.Minute)
+		c.retired = true
+		c.closers(c.members...)
+		c.loses = nil
+		require.GreaterOrEqual(t, slices.Max(slices.Collect(maps.Values(c.closers(c.members...)))), 3, "cut after %d votes", votes)
 	}
-	knownbug.Expect(t, "retired-under-a-lock", func(t require.TestingT) {
-		require.GreaterOrEqual(t, closed, 3, "nobody votes on a retired ledger, and S5 lets nobody close below a lock")
-	})
 }
 
 func TestAKeyWithoutASeatSignsNoClosing(t *testing.T) {

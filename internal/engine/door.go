@@ -133,7 +133,7 @@ func (d *Door) isOpen(head *ledger.Head) bool { return d.closed(head) == nil }
 func (d *Door) closed(head *ledger.Head) *Refusal {
 	switch now := max(d.clock.Now(), head.Time+1); {
 	// Nobody may be left to tell a retired ledger's node that it is current.
-	case d.hasEnded != nil && d.hasEnded(head.Height):
+	case d.hasEnded(head.Height):
 		return refuse(RefusedHalted, "%s is halted for good: it was retired, and the provider has recorded its last block", d.genesis.Name)
 	case !d.CaughtUp():
 		return refuse(RefusedCatchingUp, "this node is at block %d and has not caught up; try another, or again shortly", head.Height)

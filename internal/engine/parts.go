@@ -77,16 +77,16 @@ func (e *Engine) assemble() {
 		Disk: c.Disk, Blocks: e.blocks, Snapshots: e.snapshots, Network: c.Network, Out: env.Out, Log: c.Log,
 	})
 
-	e.seat = &seat.Seat{Env: env, Pen: e.pen, Keys: e.pen.Keys(), Blocks: e.blocks, TakesShifts: c.TakesShifts, Retired: c.Retired}
+	e.seat = &seat.Seat{Env: env, Pen: e.pen, Keys: e.pen.Keys(), Blocks: e.blocks, TakesShifts: c.TakesShifts, Retired: c.Retired, EndedBy: c.EndedBy}
 	if e.seat.Restart = consensus.NewRecovery(e.seat.Keys, e.seat.OnDisk()); e.pen.Memory().Lost {
 		e.seat.Restart.LoseData()
 	}
 	e.recovery = &recovery.Recovery{Env: env, Seat: e.seat, Nonce: c.Nonce}
-	e.closing = &closing.Closer{Seat: e.seat, Blocks: e.blocks}
 	e.standing = standing.NewWatcher(standing.Config{
 		Env: env, Seat: e.seat, Recovery: e.recovery, Sync: e.sync, Blocks: e.blocks, Snapshots: e.snapshots, Dialer: e.dialer,
 		OnCaughtUp: c.OnCaughtUp,
 	})
+	e.closing = &closing.Closer{Seat: e.seat, Blocks: e.blocks, Ask: e.standing.Ask}
 	if c.Checkpoint != nil {
 		e.LearnHeirs(c.Checkpoint.Set)
 	}

@@ -44,7 +44,7 @@ func (m *Machine) OpenGate(clock chain.Time) *Gate {
 	view := app.NewUnmeteredView(version, app.Namespace, head.Moment())
 	return &Gate{
 		Head: head, machine: m, version: version, view: view, hasCredits: view.HasFeeCredits(),
-		authority: authority{head: head, view: view, hasRekeyed: app.HasRekeyed(view)},
+		authority: authority{head: head, view: view, hasRekeyed: app.HasRekeyed(view), role: m.rules.Role},
 		latest:    max(clock, head.Time+1).Add(head.Settings.ClockAllowance),
 	}
 }

@@ -44,7 +44,7 @@ func (x *execution) apply(tx decodedTx) error {
 
 // perform charges for a transaction, and runs it unless it has failed already. After a refusal nothing has changed.
 func (x *execution) perform(tx decodedTx, earlier error) (failure, refusal error) {
-	if tx.mandates, refusal = (authority{x.head, &x.role.View, x.run.HasRekeyed(), x.draft == nil}).judge(tx.Tx); refusal != nil {
+	if tx.mandates, refusal = (authority{x.head, &x.role.View, x.run.HasRekeyed(), x.draft == nil, x.rules.Role}).judge(tx.Tx); refusal != nil {
 		return nil, cmp.Or(tx.err, refusal)
 	}
 	if refusal = x.head.check(&x.role.View, tx); refusal != nil {

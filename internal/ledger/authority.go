@@ -21,10 +21,14 @@ type authority struct {
 	hasRekeyed bool
 	// trustsUnsigned passes a party for which no key is named, as a preview does.
 	trustsUnsigned bool
+	role           Role
 }
 
 func (a authority) judge(tx *chain.Tx) (*mandates, error) {
 	if tx.Seals == nil && (!a.hasRekeyed || !app.HasKeychain(a.view, tx.Sender)) {
+		return nil, nil
+	}
+	if role, isWaiver := a.role.(Waiver); isWaiver && tx.Seals == nil && role.ProvesItself(a.view, tx) {
 		return nil, nil
 	}
 	found := new(mandates)

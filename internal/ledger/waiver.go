@@ -12,6 +12,8 @@ type Waiver interface {
 	// Waives reports whether a transaction may go free because its sender cannot pay. A block holds it only
 	// if it succeeds, and it must then use up something scarce, so that it cannot be repeated.
 	Waives(v *app.View, tx *chain.Tx) bool
+	// ProvesItself reports whether a transaction may go ahead whatever keys its sender's account has been given.
+	ProvesItself(v *app.View, tx *chain.Tx) bool
 }
 
 // unpaidError is ErrFeeTooLow for a transaction that is valid but for its sender's funds.

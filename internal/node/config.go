@@ -51,6 +51,8 @@ type Config struct {
 	Renewed func() (*light.Checkpoint, chain.Duration)
 	// Retired is set if the ledger is already known to have ended.
 	Retired *Retirement
+	// End, if set, gives the provider's record of the ledger's last block, or nil. It is for a node without a supervisor.
+	End func() *provider.End
 	// LastState, if set, is the path of the state at Retired's end. The node starts from it, and needs no Application.
 	LastState string
 	// KeepBlocks is how many blocks to keep at least, or 0 to keep all.

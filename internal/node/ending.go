@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"harbor/chain"
 	"harbor/codec"
@@ -54,6 +55,10 @@ func (n *Node) recallEnding() (duty func()) {
 	n.claimedBefore.Store(kept.Claimed)
 	written := kept.Claimed
 	return func() {
+		// No ledger ends while its lease holds.
+		if chain.TimeOf(time.Now()) > n.newest.Load().LeaseEnd {
+			n.learnEnd()
+		}
 		if r := n.retirement.Load(); r == nil || r.Ended {
 			return
 		}

@@ -11,6 +11,7 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/crosschain/consumer"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
@@ -166,7 +167,12 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("provider_height", "The provider block whose stake signs the next block.", float64(head.NextProviderHeight))
 	gauge("matured_through", "The provider height that this consumer has acknowledged.", float64(head.MaturedThrough))
 	gauge("lease_left_seconds", "Time until the ledger halts without a further packet.", max(left, 0).Seconds())
-	gauge("update_lag_seconds", "The age of the newest packet applied.", max(head.Settings.TrustPeriod.Std()-left, 0).Seconds())
+	gauge("trust_period_seconds", "How long a packet lets the ledger run.", head.Settings.TrustPeriod.Std().Seconds())
+	// The lease does not tell this, since a retirement cuts it short. A failed read stops the node, which says why.
+	head, version := service(g).PinLast()
+	_ = version.Use(func() {
+		gauge("update_lag_seconds", "The age of the newest packet applied.", max(time.Since(consumer.UpdatedAt(version, head.Rules).Std()), 0).Seconds())
+	})
 }
 
 var holdsHorizon = prometheus.NewDesc("harbor_horizon_held_by",

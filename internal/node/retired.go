@@ -20,6 +20,16 @@ func (n *Node) Retire(r *Retirement) {
 	}
 }
 
+// learnEnd lets a follower answer without validators' word that it has caught up, which an ended ledger may never give.
+func (n *Node) learnEnd() {
+	if n.config.End == nil || n.isRetired() {
+		return
+	}
+	if end := n.config.End(); end != nil {
+		n.Retire(&Retirement{Reached: end.Height, Ended: true})
+	}
+}
+
 func (c *Config) lastState() func() (io.ReadCloser, error) {
 	if c.LastState == "" {
 		return nil

@@ -55,6 +55,7 @@ func start(n *Node) (_ *Node, err error) {
 	go n.everySecond(logSignaturePath(n.config.Log))
 	n.metrics = newMetrics(n)
 	n.Retire(config.Retired)
+	n.learnEnd()
 	n.handlers = &handlerWatch{log: n.config.Log, metrics: n.metrics}
 	if config.LoadModule != nil {
 		n.rules.LoadModule = n.lineage.loadModule

@@ -18,6 +18,11 @@ func LeaseEndOf(state app.Reader, rules uint32) chain.Time {
 	return p.leaseEnd()
 }
 
+// UpdatedAt returns the time of the provider block whose packet a consumer has last applied.
+func UpdatedAt(state app.Reader, rules uint32) chain.Time {
+	return progressCell.Get(app.NewUnmeteredView(state, ledger.ConsumerNamespace, app.Moment{Rules: rules})).P.Time
+}
+
 // leaseEnd counts provider time and never arrival time, so old packets fed slowly keep nothing alive.
 func (p *progress) leaseEnd() chain.Time {
 	end := p.P.Time.Add(p.Settings.TrustPeriod)

@@ -26,6 +26,11 @@ func (q *inquiry) sender(packet *chain.Packet) (*ledgers.Record, error) {
 	if !from.IsRead(q.c.Rules) {
 		return nil, fmt.Errorf("ledger %s is %s, so the provider takes nothing from it", from.Name, from.State)
 	}
+	if q.c.Rules >= chain.GuardedRules && from.State == ledgers.Retired {
+		if end := ledgers.EndOf(&q.c.View, from.ID); end != nil && packet.Header.Height > end.Height {
+			return nil, fmt.Errorf("%w: %s ended at block %d, and no later one counts", ledger.ErrRedundant, from.Name, end.Height)
+		}
+	}
 	// A successor's first state may hold the same transfers, or the funds from before they were sent.
 	if _, transfers := packet.SplitTransfers(); transfers != nil && !from.IsSecured() {
 		return nil, fmt.Errorf("ledger %s is retired, so only a successor can send its transfers", from.Name)

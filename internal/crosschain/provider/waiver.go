@@ -21,6 +21,11 @@ func (r *role) Waives(v *app.View, tx *chain.Tx) bool {
 	return false
 }
 
+// ProvesItself is true of a new closing from its courier, whose key anyone has and could replace.
+func (r *role) ProvesItself(v *app.View, tx *chain.Tx) bool {
+	return v.Rules >= chain.GuardedRules && len(tx.Operations) == 1 && tx.Operations[0].Kind == Close.Kind() && r.Waives(v, tx)
+}
+
 // isWholeHolding lets a holder with no funds but its stake leave. Only a whole holding goes free, and making another costs a fee.
 func isWholeHolding(v *app.View, holder chain.Address, undelegation []byte) bool {
 	change, err := codec.DecodeShared[StakeChange](undelegation)

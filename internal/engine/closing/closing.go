@@ -8,6 +8,7 @@ package closing
 import (
 	"harbor/chain"
 	"harbor/internal/engine/height"
+	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/seat"
 	"harbor/internal/storage/blockstore"
 )
@@ -16,7 +17,10 @@ import (
 type Closer struct {
 	Seat   *seat.Seat
 	Blocks *blockstore.Store
+	// Ask asks peers where they stand.
+	Ask func(*height.Height, peerset.Audience)
 
+	call rollCall
 	last chain.Hash
 	own  []chain.Closing
 }
@@ -30,13 +34,24 @@ func (c *Closer) Of(last chain.Hash) []chain.Closing {
 }
 
 // Close asks the signer to sign that a retired ledger ends at the head. Of has its answer a moment later, unless it refuses.
+// A next block that may be final is finished first, so the caller asks again.
 func (c *Closer) Close(h *height.Height) {
 	head := h.Parent
 	if !c.Seat.Retired() || c.Blocks.Last() != head.Height || c.last == head.Hash {
 		return
 	}
 	isSure := !c.Seat.Restart.HasLostData() && c.Seat.Twin() == "" && h.Final() == nil
-	if closed := c.Seat.Signed().Closed; isSure || closed != nil && closed.Hash == head.Hash {
+	if closed := c.Seat.Signed().Closed; !isSure && (closed == nil || closed.Hash != head.Hash) {
+		return
+	}
+	switch c.choose(h) {
+	case closeBelow:
+		c.Seat.Finishing = 0
 		c.Seat.Pen.Close(seat.Grounds(h), func(own []chain.Closing) { c.last, c.own = head.Hash, own })
+	case finish:
+		c.Seat.Finishing = h.Number
+		c.callRoll(h)
+	case wait:
+		c.callRoll(h)
 	}
 }

@@ -3,7 +3,7 @@
 //
 // Each answer is stricter than the one before:
 //
-//	IsSeated    its key is in the set, no twin has been seen, and the ledger is not retired
+//	IsSeated    its key is in the set, no twin has been seen, and the ledger is not retired or has a block to finish
 //	Holds       and neither log nor signer is at a later position, as while the log is replayed
 //	TakesPart   and the height is not known to be decided already
 //
@@ -34,6 +34,10 @@ type Seat struct {
 	Restart *consensus.Recovery
 	// Retired reports whether the ledger has ended.
 	Retired func() bool
+	// EndedBy reports whether the provider has recorded that no block after a height counts.
+	EndedBy func(height uint64) bool
+	// Finishing is the height at which a retired ledger's validator still votes, since a block may be final there.
+	Finishing uint64
 	// TakesShifts means that other hosts may share the signer.
 	TakesShifts bool
 
@@ -89,9 +93,14 @@ func later(a, b chain.Position) chain.Position {
 	return a
 }
 
-// IsSeated is false outside the set, once a twin is seen, and on a retired ledger.
+// IsSeated is false outside the set, once a twin is seen, and on a retired ledger that has no block to finish.
 func (s *Seat) IsSeated(h *height.Height) bool {
-	return h.Self >= 0 && s.twin == "" && !s.Retired() && s.Signed().Closed == nil
+	return h.Self >= 0 && s.twin == "" && (!s.Retired() || s.finishes(h)) && s.Signed().Closed == nil
+}
+
+// finishes needs the lock at hand, so that no leader begins a new block.
+func (s *Seat) finishes(h *height.Height) bool {
+	return s.Finishing == h.Number && h.Lock() != nil && !s.EndedBy(h.Parent.Height)
 }
 
 // Holds is false at a position that the disk is past.
@@ -136,6 +145,10 @@ func (s *Seat) AwaitedLocks(h *height.Height) []int {
 // LockRank is that of the validator's lock at Position. While the log is replayed, only the signer knows it.
 func (s *Seat) LockRank(h *height.Height) uint32 {
 	at := s.Position(h).Height
+	// Peers then ask who cannot close, and a lock that was only heard of binds nobody.
+	if s.Retired() && !s.finishes(h) {
+		return consensus.Rank(s.Signed().Lock, at)
+	}
 	return max(consensus.Rank(h.Lock(), at), consensus.Rank(s.Signed().Lock, at))
 }
 

@@ -65,6 +65,9 @@ func (w *Watcher) OnStatus(h *height.Height, p *peerset.Peer, status *wire.Statu
 		}
 	}
 	p.Claimed, p.Rules, p.Current = max(p.Claimed, status.Position.Height), status.Rules, status.Current
+	if p.StatusAt, p.LockedAt = w.Uptime(), 0; status.Locked > 0 {
+		p.LockedAt = status.Position.Height
+	}
 	// No Lost precedes a question, so it vouches for nothing.
 	if !status.Ask {
 		w.Recovery.OnReply(p, status)

@@ -88,8 +88,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	named := map[string]bool{}
 	for _, l := range slices.Backward(g.list()) {
 		status := l.status()
-		// Only a ledger that seems to lack a host is worth a question to the provider.
-		if named[status.Name] || len(status.Hosts) == 0 && l.isRetired() {
+		if named[status.Name] || l.isRetired() {
 			continue
 		}
 		named[status.Name] = true

@@ -91,6 +91,9 @@ func (s Site) Validator(genesis *chain.Genesis, own *Config) (node.Config, error
 
 // Start starts a node of this program.
 func (s Site) Start(config node.Config) (*node.Node, error) {
+	if config.Validator == "" && config.Genesis.Ledger != chain.ProviderID {
+		config.End = inquiry.End(s.Home, config.Genesis.Ledger)
+	}
 	running, err := node.Start(config)
 	if err == nil {
 		running.NameBuild(s.Build.Version, s.Build.Commit)
