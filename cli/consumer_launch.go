@@ -169,6 +169,9 @@ func (l *launch) setPrices(ctx context.Context, request *provider.NewLedger) err
 		if usual = last.StateTerms; !isFeeGiven {
 			request.Terms.Fee = last.Terms.Fee
 		}
+		if !l.command.Flags().Changed("block-gap") {
+			request.BlockGap = last.BlockGap
+		}
 	} else if c.Profile().TrustFor != 0 { // Only a devnet's validators are trusted for ever.
 		if !isFeeGiven {
 			if request.Terms.Fee = 1; l.funding.isEmpty() {

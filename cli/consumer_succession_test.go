@@ -40,6 +40,9 @@ func TestAnExportFromBeforeTheFirstBlockBindsASuccessorToThatHeight(t *testing.T
 
 	retired.ReportedHeight = 1
 	require.ErrorContains(t, file.tieTo(domain, retired), "before its first block")
+	ended := *retired
+	forgetPast(&provider.End{By: provider.EndedByVote}, &ended)
+	require.NoError(t, file.tieTo(domain, &ended), "the block that the provider has read was given up")
 
 	earlier := export{network: domain.Network, reading: reading{LedgerID: domain.Ledger}}
 	require.NoError(t, earlier.tieTo(domain, retired), "an earlier release's file gives no height")

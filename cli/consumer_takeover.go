@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -55,6 +56,9 @@ func (p *program) checkTakeOver(ctx context.Context, launch *provider.LedgerDeta
 		p.Progress("%s has other terms than %s had: a fee of %d for %d, a state price of %d for %d, and a state limit of %d MiB for %d, where 0 is the default.",
 			launch.Name, retired.Name, launch.Terms.Fee, retired.Terms.Fee, launch.StateTerms.Price, retired.StateTerms.Price, launch.StateTerms.LimitMiB, retired.StateTerms.LimitMiB)
 	}
+	if launch.BlockGap != retired.BlockGap {
+		p.Progress("%s has other terms than %s had: a block gap of %v for %v, where 0 means no quick blocks.", launch.Name, retired.Name, launch.BlockGap, retired.BlockGap)
+	}
 	own, err := p.stateToCompare(ctx, &retired.Ledger, s)
 	if err != nil {
 		return nil, err
@@ -80,6 +84,11 @@ func (p *program) stateToCompare(ctx context.Context, retired *provider.Ledger, 
 		return nil, err
 	}
 	if s.ownExport != "" && s.force {
+		end, err := p.awaitEnd(ctx, retired.ID, time.Time{})
+		if err != nil && !errors.Is(err, errNoEndsYet) {
+			return nil, err
+		}
+		forgetPast(end, retired)
 		return loadExport(s.ownExport, ledger.Domain(), retired)
 	}
 	// Validators close a ledger within seconds of its retirement, and a successor may be launched sooner.

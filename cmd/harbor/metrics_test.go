@@ -5,6 +5,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -90,4 +91,19 @@ func TestReplayedTransactionsAreNotCountedAsSaved(t *testing.T) {
 	eventually(t, "the new one is counted", func() bool { return !strings.Contains(metrics(), "saved_total{ledger=\"quill\"} 0\n") })
 	require.Contains(t, metrics(), "\nharbor_transactions_saved_total{ledger=\"quill\"} 1\n")
 	require.Regexp(t, `\nharbor_build_info\{.*version="`+ask[struct{ Version string }](s, "harbor version").Version+`"`, metrics())
+}
+
+func TestUpdatesThatComeAfterANoticeOfRetirementEndTheLag(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --set trust_period=1h --set maturity_period=1h --set unbonding_period=3h --detach")
+	s.run("harbor consumer retire quill --from v0")
+	url := s.nodes()[1].API + "/metrics"
+	eventually(t, "a later packet has not lengthened the lease, and has ended the lag", func() bool {
+		s.run("harbor stake delegate --from alice --validator v0 --amount 1")
+		seconds := map[string]float64{}
+		for name, text := range matches(`(?m)^harbor_(\w+)_seconds\{ledger="quill"\} (\S+)$`, get(url)) {
+			seconds[name], _ = strconv.ParseFloat(text, 64)
+		}
+		return seconds["update_lag"]+seconds["lease_left"] < seconds["trust_period"]-1
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
 	"harbor/internal/host/remotesigner"
+	"harbor/internal/host/signerhost"
 	"harbor/internal/host/supervisor"
 )
 
@@ -180,6 +181,12 @@ func TestALedgerOnAHostOfItsOwnIsLaunchedRelayedAndClosed(t *testing.T) {
 	s.run("harbor consumer retire mint --from v0")
 	eventually(t, "the provider has the signer's closing", func() bool {
 		return strings.Contains(readText(devnet.ValidatorHome(s.home, "v0").Path("retired", fmt.Sprint(uint32(mint.LedgerID), ".json"))), `"settled": true`)
+	})
+	signer, err := signerhost.LoadConfig(devnet.SignerHome(s.home, "v0"))
+	require.NoError(t, err)
+	eventually(t, "the signer has no gauge of the retired ledger, though its host is connected", func() bool {
+		page := get("http://" + signer.Metrics + "/metrics")
+		return strings.Contains(page, `record_lost{ledger="provider"}`) && !strings.Contains(page, `record_lost{ledger="mint"}`)
 	})
 }
 

@@ -90,7 +90,7 @@ func TestALedgerIsClosedWhereverInARoundHalfItsValidatorsWereCutOff(t *testing.T
 			return passed > votes && (l.from < 2) != (l.to < 2)
 		}
 		c.until(func() bool { return passed > votes })
-		c.pass(5 * time.Minute)
+		c.pass(50 * time.Second)
 		c.retired = true
 		c.closers(c.members...)
 		c.loses = nil

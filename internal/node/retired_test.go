@@ -1,12 +1,14 @@
 package node
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
 )
 
@@ -39,4 +41,15 @@ func TestARetiredLedgersNodeServesWithoutItsApplicationsVersion(t *testing.T) {
 	n := startAlone(t, func(c *Config) { c.Genesis.Terms.Version, c.Retired = 99, new(Retirement) })
 	n.with(func(e *engine.Engine) { require.NoError(t, e.Err()) })
 	require.True(t, answers(n))
+}
+
+func TestAFollowerAnswersOnceItHasAllOfALedgerThatHasEnded(t *testing.T) {
+	var end atomic.Pointer[provider.End]
+	n := startAlone(t, func(c *Config) {
+		c.Genesis.Time -= chain.Time(c.Genesis.Settings.TrustPeriod)
+		c.OpenSigner, c.Validator, c.End = nil, "", end.Load
+	})
+	require.False(t, answers(n))
+	end.Store(new(provider.End))
+	require.Eventually(t, func() bool { return answers(n) }, time.Minute, 10*time.Millisecond)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/app"
+	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/crosschain/provider/ending"
@@ -279,4 +280,34 @@ func TestALedgerWhoseSlotWasReusedUnderEarlierRulesDoesNotFreeItAgain(t *testing
 	w.Close("quill")
 	require.NotNil(t, quill.End())
 	w.requireFails(provider.ErrNoRoom, "alice", provider.Launch.With(w.NewLedger("extra")))
+}
+
+func TestTheProviderReadsNoBlockPastALedgersEnd(t *testing.T) {
+	for rules, later := range map[uint32]uint64{chain.ProvenRules: 3, chain.GuardedRules: 0} {
+		w, quill := retiredWorld(t, func(c *lt.Config) { c.Rules = rules })
+		end := quill.Head().Height - 3
+		w.VoteEnd("quill", end)
+		w.Provider.Offer(&chain.Delivery{Packet: &chain.Packet{CertifiedHeader: quill.Last().CertifiedHeader}})
+		w.Step()
+		require.Equal(t, end, quill.End().Height)
+		require.Equal(t, end+later, w.ledger("quill").ReportedHeight, "version %d", rules)
+	}
+}
+
+func TestAClosingIsTakenThoughAStrangerHasReplacedItsCouriersKey(t *testing.T) {
+	for rules, isTaken := range map[uint32]bool{chain.ProvenRules: false, chain.GuardedRules: true} {
+		w, quill := retiredWorld(t, func(c *lt.Config) { c.Rules = rules })
+		closing := quill.Closing(lt.SigningKey("v0"), quill.Head().Height)
+		courier := provider.Courier(&closing)
+		w.Do("alice", payments.Pay.With(payments.Payment{To: courier.Address(), Amount: 1}))
+		sent := w.SendAsCourier(closing, app.SetKeys.With(lt.Keychain(1, "alice")))
+		w.Step()
+		require.NotZero(t, sent.Height)
+		require.Empty(t, sent.Failure)
+
+		require.Equal(t, isTaken, w.closes(closing), "version %d", rules)
+		sent = w.SendAsCourier(closing, payments.Pay.With(payments.Payment{To: lt.Address("alice"), Amount: 1}))
+		w.Step()
+		require.Zero(t, sent.Height, "the replaced key can do nothing else")
+	}
 }

@@ -151,7 +151,7 @@ func isReady(node supervisor.Node, started chain.Time) bool {
 	case node.Elsewhere, report != nil && report.Ended:
 		return true
 	case node.Retired:
-		return report != nil || node.Crashes >= hopelessCrashes
+		return report != nil || node.Waits || node.Crashes >= hopelessCrashes
 	}
 	return report.Working() && !report.Halted && report.Height > 0 && report.Time >= started
 }

@@ -16,30 +16,34 @@ import (
 // Tip asks for the newest header that the provider has read of a ledger, or that its closers vouch for. That is a zero link until one is proven.
 func Tip(h home.Home, ledger chain.LedgerID) func() light.Link {
 	return keepAsking(h, liableFor, func(ctx context.Context, c *client.Client, tip *light.Link) error {
-		answer, err := client.Query(ctx, c.Provider(), provider.TipQuery, provider.LedgerRequest{ID: ledger})
-		if err == nil && answer.Value.Height > tip.Height {
-			*tip = light.Link(answer.Value)
-		}
-		if err != nil {
-			return err
-		}
-		ending, err := client.Query(ctx, c.Provider(), provider.EndingQuery, provider.LedgerRequest{ID: ledger})
-		if end := ending.Value.End; err == nil && end != nil {
-			// A vote may have given up what closers vouched for.
-			if end.Hash != (chain.Hash{}) && end.Height > 0 {
-				*tip = light.Link{Height: end.Height, Hash: end.Hash}
-			}
-			return nil
-		}
-		if err != nil || len(ending.Value.Closers) == 0 {
-			return err
-		}
-		validators, err := staking.Validators(ctx, c.Provider())
-		if closed := vouchedBy(ending.Value.Closers, validators); err == nil && closed.Height > tip.Height {
-			*tip = closed
-		}
-		return err
+		return updateTip(ctx, c, ledger, tip)
 	})
+}
+
+func updateTip(ctx context.Context, c *client.Client, ledger chain.LedgerID, tip *light.Link) error {
+	answer, err := client.Query(ctx, c.Provider(), provider.TipQuery, provider.LedgerRequest{ID: ledger})
+	if err != nil {
+		return err
+	}
+	if answer.Value.Height > tip.Height {
+		*tip = light.Link(answer.Value)
+	}
+	ending, err := client.Query(ctx, c.Provider(), provider.EndingQuery, provider.LedgerRequest{ID: ledger})
+	if end := ending.Value.End; err == nil && end != nil {
+		// A vote may have given up what closers vouched for.
+		if end.Hash != (chain.Hash{}) && end.Height > 0 {
+			*tip = light.Link{Height: end.Height, Hash: end.Hash}
+		}
+		return nil
+	}
+	if err != nil || len(ending.Value.Closers) == 0 {
+		return err
+	}
+	validators, err := staking.Validators(ctx, c.Provider())
+	if closed := vouchedBy(ending.Value.Closers, validators); err == nil && closed.Height > tip.Height {
+		*tip = closed
+	}
+	return err
 }
 
 // vouchedBy returns the newest block that over a third of the present stake has closed, with its present keys. An honest

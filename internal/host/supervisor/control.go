@@ -51,6 +51,8 @@ type Node struct {
 	LastCrash string `json:"last_crash,omitempty"`
 	// Failing means that the node is down, and has crashed at every start for about half a minute.
 	Failing bool `json:"failing,omitempty"`
+	// Waits means that a retired ledger's node has not been started, for want of what LastCrash says.
+	Waits bool `json:"waits,omitempty"`
 
 	// Only Status fills in the rest. Report is nil if the node is down, paused or still starting.
 	Report *Report `json:"report,omitempty"`

@@ -47,7 +47,7 @@ func (r *retirees) keep(ctx context.Context, id chain.LedgerID) {
 			return
 		}
 		// Until a successor runs, the state is the only record of who owns the ledger's funds.
-		if err == nil || record.End == nil || record.Succeeded {
+		if err == nil || record.End == nil || record.Succeeded || l.isElsewhere() {
 			l.lack.Store(nil)
 		} else if pause > keepEvery && l.lack.Swap(new(err.Error())) == nil {
 			l.log.Warn("this host lacks the last state of a retired ledger", "cause", err)

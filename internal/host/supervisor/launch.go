@@ -208,10 +208,6 @@ func (l *launcher) start(ctx context.Context, c *client.Client, listed *provider
 	if err := l.fetchState(ctx, c, listed); err != nil {
 		return err
 	}
-	// Once the genesis is saved, a supervisor that starts again runs no node of the ledger that had the slot.
-	if l.retirees.vacate(ctx, genesis.Value); ctx.Err() != nil {
-		return ctx.Err()
-	}
 	if err := l.Home.SaveGenesis(genesis.Value); err != nil {
 		return err
 	}

@@ -117,5 +117,3 @@ func (t *tracker) adopt(ctx context.Context, c *client.Client, listed *staking.L
 	t.retirees.retire(l, record)
 	return nil
 }
-
-func (r *retirees) vacate(context.Context, *chain.Genesis) {}

@@ -37,8 +37,6 @@ type runner struct {
 	delay  time.Duration
 	retry  *time.Timer
 	closed bool
-	// waits means that the last start ended in errWaits.
-	waits bool
 
 	// mu is held only briefly, so that a listing never waits for a stop.
 	mu sync.Mutex
@@ -54,6 +52,8 @@ type runnerState struct {
 	lastCrash string
 	// looping means that its last crashes came too close together for the delay to grow any more.
 	looping bool
+	// waits means that the last start ended in errWaits.
+	waits bool
 	// beforeFailedRoll is its report from before its last rolling restart, if it did not come back from that.
 	beforeFailedRoll *Report
 }
@@ -88,10 +88,8 @@ func (r *runner) release() error {
 var errWaits = errors.New("it waits")
 
 func (r *runner) endWait() {
-	r.acting.Lock()
-	defer r.acting.Unlock()
-	if r.waits {
-		_ = r.start() // A failure is logged, and tried again.
+	if r.state().waits {
+		r.retryNow()
 	}
 }
 
@@ -163,7 +161,9 @@ func (r *runner) start() error {
 		return nil
 	}
 	p, err := r.spawn(state.blocked)
-	if r.waits = errors.Is(err, errWaits); r.waits {
+	waits := errors.Is(err, errWaits)
+	r.change(func(s *runnerState) { s.waits = waits })
+	if waits {
 		r.change(func(s *runnerState) { s.process, s.lastCrash = nil, err.Error() })
 		return nil
 	}

@@ -100,7 +100,12 @@ func (s *starter) spawn(l *ledger, blocked []chain.PublicKey) (*process, error) 
 	if err != nil {
 		return nil, err
 	}
-	if s.mustConfine(config, genesis) {
+	isConfined := s.mustConfine(config, genesis)
+	if lastState != (chain.Hash{}) {
+		// A stand-in runs no builder's program, but reads a folder that one may have written.
+		isConfined = !config.Unconfined && config.checkConfinement(s.Home) == nil
+	}
+	if isConfined {
 		if err := s.confine(&command, &first, genesis); err != nil {
 			return nil, errors.Join(err, service.close())
 		}

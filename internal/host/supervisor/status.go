@@ -21,7 +21,7 @@ const lostAdvice = "too few of the validators that this node knows of can be rea
 // describe completes a node that has its report, if any.
 func (state runnerState) describe(node *Node) {
 	node.Held, node.Crashes, node.LastCrash, node.Blocked = state.held, state.crashes, state.lastCrash, len(state.blocked)
-	if node.Failing = state.failing(); state.process == nil {
+	if node.Failing, node.Waits = state.failing(), state.waits; state.process == nil {
 		return
 	}
 	node.PID = state.process.PID()

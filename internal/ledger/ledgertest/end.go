@@ -39,7 +39,12 @@ func (l *Ledger) Closing(key chain.PrivateKey, height uint64) provider.Closing {
 
 // SendClosing pools a closing on the provider as a supervisor does, with no funds. No block saves one that does not count.
 func (n *Network) SendClosing(closing provider.Closing) *Sent {
-	return n.Provider.sendWith(provider.Courier(&closing), provider.Close.With(closing))
+	return n.SendAsCourier(closing, provider.Close.With(closing))
+}
+
+// SendAsCourier pools any operation with the key that a closing gives everyone.
+func (n *Network) SendAsCourier(closing provider.Closing, operation chain.Operation) *Sent {
+	return n.Provider.sendWith(provider.Courier(&closing), operation)
 }
 
 // Close has a retired consumer's next signers, but for those Absent from it, close it at its newest block. It steps once.

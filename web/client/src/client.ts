@@ -6,6 +6,7 @@ import { UndecidedError, UnreachableError } from "./errors.js";
 import { checkKept } from "./ledger/kept.js";
 import { Ledger } from "./ledger/ledger.js";
 import { openReceipt, type Receipt } from "./light/receipt.js";
+import { addressedTo } from "./nodes/addressee.js";
 import { type NodeOptions, Nodes } from "./nodes/nodes.js";
 import type { Cancellable } from "./nodes/waiting.js";
 import { Catalog, type Entry } from "./standing/catalog.js";
@@ -31,8 +32,8 @@ export class Client {
     this.#profile = profile;
     this.#options = options;
     this.#directory = new Directory(profile, () => this.#catalog.provider.source);
-    this.#trust = new Trust(checkpoint, parsePeriod(trust_for), this.#nodesOf(providerName, 0), proven_blocks);
-    this.#catalog = new Catalog(profile, this.#trust, (name, slot) => this.#nodesOf(name, slot));
+    this.#trust = new Trust(checkpoint, parsePeriod(trust_for), this.#nodesOf(providerName, 0, 0), proven_blocks);
+    this.#catalog = new Catalog(profile, this.#trust, (name, slot, id) => this.#nodesOf(name, slot, id));
   }
 
   /** The profile as it stands now. Store it, so that the next run starts from a newer checkpoint. */
@@ -120,9 +121,10 @@ export class Client {
     return handles;
   }
 
-  #nodesOf(name: string, slot: number): Nodes {
+  #nodesOf(name: string, slot: number, id: number): Nodes {
     const { urls = {} } = this.#profile;
     const listed = Object.hasOwn(urls, name) ? urls[name] : undefined;
-    return new Nodes(name, listed ?? this.#directory.addressesOf(slot), this.#options);
+    const options = id === 0 ? this.#options : { ...this.#options, fetch: addressedTo(id, this.#options.fetch) };
+    return new Nodes(name, listed ?? this.#directory.addressesOf(slot), options);
   }
 }

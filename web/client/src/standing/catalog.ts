@@ -30,17 +30,17 @@ export class Catalog {
   readonly #entries = new Map<number, Entry>();
   readonly #trust: Trust;
   #wasProviderSlow = false;
-  readonly #nodesOf: (name: string, slot: number) => Nodes;
+  readonly #nodesOf: (name: string, slot: number, id: number) => Nodes;
 
   constructor(
     known: Pick<Profile, "ledgers" | "former_ledgers">,
     trust: Trust,
-    nodesOf: (name: string, slot: number) => Nodes,
+    nodesOf: (name: string, slot: number, id: number) => Nodes,
   ) {
     [this.#trust, this.#nodesOf] = [trust, nodesOf];
     const { [providerName]: seen, ...consumers } = known.ledgers ?? {};
     const history = new History({ network: trust.checkpoint.network, ledger_id: 0 }, trust, undefined, seen);
-    const source = { id: 0, name: providerName, nodes: nodesOf(providerName, 0), history };
+    const source = { id: 0, name: providerName, nodes: nodesOf(providerName, 0, 0), history };
     this.provider = new Provider(source);
     this.#entries.set(0, { ...source, slot: 0, currency: 0, prover: new FateProver(source, this.provider) });
     for (const [id, { name, slot }] of Object.entries(known.former_ledgers ?? {})) {
@@ -148,7 +148,7 @@ export class Catalog {
     const { id, slot, currency, application } = known;
     const domain = { network: this.#trust.checkpoint.network, ledger_id: id };
     const history = new History(domain, this.#trust, this.provider, known);
-    const source = { id, name, nodes: this.#nodesOf(name, slot), history };
+    const source = { id, name, nodes: this.#nodesOf(name, slot, id), history };
     const entry = { ...source, slot, currency, application, prover: new FateProver(source, this.provider) };
     this.#entries.set(id, entry);
     return entry;
