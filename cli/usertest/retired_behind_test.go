@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/internal/host/devnet"
+	"harbor/internal/host/signed"
 	"harbor/internal/host/supervisor"
 )
 
@@ -61,8 +62,11 @@ func TestANodeThatLacksARetiredLedgersLastBlocksPassesNothingOffAsFinal(t *testi
 	sh.run("transfer send --ledger provider --to-ledger quill --from alice --to carol --amount 5 --wait")
 	paid := uint64(sh.payPastV3())
 	sh.haltBetweenBlocks()
-	// Only v0 and v1 close it, so no record of its end proves the last blocks either.
+	// Only v0 can close it, so neither a record of its end nor a third's closings prove the last blocks.
 	require.NoError(t, devnet.Control(sh.home, "v2").Hold(t.Context(), "quill"))
+	require.NoError(t, devnet.Control(sh.home, "v1").Hold(t.Context(), "quill"))
+	require.NoError(t, os.RemoveAll(signed.Folder(devnet.ValidatorHome(sh.home, "v1"), 1)))
+	require.NoError(t, devnet.Control(sh.home, "v1").Release(t.Context(), "quill"))
 	sh.retire("quill")
 	sh.replaceSigners()
 	require.NoError(t, devnet.Control(sh.home, "v3").Release(t.Context(), "quill"))
@@ -87,7 +91,7 @@ func TestANodeThatLacksARetiredLedgersLastBlocksPassesNothingOffAsFinal(t *testi
 	sh.await("v3 is back", func() bool { return sh.report("v3").Height > 0 })
 	require.False(t, sh.report("v3").CaughtUp, "alone after a restart, it still knows that it is behind")
 
-	// The last set has been paid, so its members close with their new keys. The record then proves the blocks to v3.
+	// The last set has been paid, so its members close with their new keys. Their closings prove the blocks to v3.
 	sh.control(supervisor.Control.Release, "quill")
 	end := uint64(sh.awaitEnd("quill")["height"].(float64))
 	require.GreaterOrEqual(t, end, paid)

@@ -104,18 +104,30 @@ func TestOneNodeProvesThatARetiredLedgerIsClosedAlsoAloneAfterARestart(t *testin
 	sh.refuse("refused (halted)", "pay --ledger quill --from alice --to bob --amount 1")
 }
 
+func TestALedgerThatLostItsQuorumAtAnyMomentIsClosedOnceItsValidatorsReturn(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 1"+briefPeriods+" --set block_interval=30ms")
+	sh.retireUnclosed()
+	sh.control(supervisor.Control.Release, "quill")
+	require.Equal(t, "closings", sh.awaitEnd("quill")["by"])
+}
+
 func TestAVoteEndsALedgerThatHasLostHalfItsValidators(t *testing.T) {
 	t.Parallel()
 	sh := startDevnet(t, "--consumers 1"+briefPeriods)
 	sh.run("pay --ledger quill --from alice --to bob --amount 777")
 	owed := sh.balance("bob", "quill")
-	sh.haltBetweenBlocks()
 	sh.retireUnclosed()
-	sh.control(supervisor.Control.ResumeRelay, "quill")
 	id := sh.json("pay --ledger quill --from alice --to bob --amount 2 --sign-only --expires-in 2s")["id"].(string)
-	sh.await("two have closed it", func() bool { return strings.Contains(sh.run("consumer show quill"), "v0, v1, at block") })
-	sh.refuse("vote with --height", "consumer end quill --from v0")
 	last := sh.report("v0").Height
+	hasVoted := func(validator string) bool {
+		record := signed.Inspect(devnet.ValidatorHome(sh.home, validator), 1)
+		return record.HasVoted(last+1) || sh.isLocked(validator)
+	}
+	sh.await("two have closed it, unless they have voted for a block that the others may hold", func() bool {
+		return strings.Contains(sh.run("consumer show quill"), "v0, v1, at block") || hasVoted("v0") || hasVoted("v1")
+	})
+	sh.refuse("vote with --height", "consumer end quill --from v0")
 	sh.refuse("vote with --height", fmt.Sprint("consumer end quill --from v0 --height ", last-1))
 
 	sh.vote(fmt.Sprint("consumer end quill --force --height ", last))

@@ -34,11 +34,11 @@ func TestANewHostServesARetiredLedgerThatHasNeitherItsSlotNorItsProgram(t *testi
 	for _, validator := range validators {
 		sh.run("consumer retire quill --from", validator)
 	}
+	last := uint64(sh.awaitEnd("quill")["height"].(float64))
 	for _, name := range []string{"first", "second"} {
 		_, application := devnet.Consumer(1)
-		sh.run("consumer launch --from alice --fund alice=5 --wait 0 --app", application, name)
+		sh.run("consumer launch --from alice --fund alice=5 --app", application, name)
 	}
-	last := uint64(sh.awaitEnd("quill")["height"].(float64))
 	lodges := func(validator string) bool {
 		lodgers := sh.supervisorOf(validator).Lodgers
 		return len(lodgers) == 1 && lodgers[0].Report != nil && lodgers[0].Report.Height == last && len(sh.lastStatesOf(validator)) == 1
