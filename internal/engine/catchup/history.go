@@ -61,6 +61,25 @@ func recordOf(domain chain.Domain, block *wire.Block) (*blockstore.Record, error
 	return record, block.Header.Verify(domain, signers)
 }
 
+// FillIn takes the place of Advance once head is an ended ledger's last block. A node that came to that by a snapshot
+// still lacks the blocks before it, and may one day be the only one left. An error is the disk's.
+func (s *Sync) FillIn(head *ledger.Head, alarm *pace.Alarm) error {
+	if s.config.Snapshots.Damage != nil {
+		return nil
+	}
+	s.asker.head, s.search.heights = head.Height, s.search.heights[:0]
+	s.asker.begin(alarm.Now)
+	defer func() { alarm.Set(s.asker.end()) }()
+	if s.config.Blocks.Last() >= head.Height {
+		return s.keepHistory(head)
+	}
+	return s.keepRecord(head.Domain, s.asker.ask(recordAt(head.Height), holdsBlock(head.Height)), head.Hash, s.config.Blocks.Append)
+}
+
+func (s *Sync) keepHistory(head *ledger.Head) error {
+	return errors.Join(s.backfill(head), s.keepAncestors(), s.keepCertificates(head))
+}
+
 // backfill fetches the blocks that the log lacks below its end, newest first, so that each is
 // proven by the parent hash of the one above. It mends damaged blocks too, also above a head whose replay
 // has stopped, since a peer may be waiting for what this node holds below them.
@@ -76,16 +95,21 @@ func (s *Sync) backfill(head *ledger.Head) error {
 	for height := top - 1; height > 0 && height+backfillWindow > top; height-- {
 		s.asker.askAhead(recordAt(height), holdsBlock(height))
 	}
+	return s.keepRecord(head.Domain, got, hash, s.config.Blocks.Fill)
+}
+
+// keepRecord saves the block of an answer, if one has come and has that hash.
+func (s *Sync) keepRecord(domain chain.Domain, got *question, hash chain.Hash, save func(*blockstore.Record) error) error {
 	if got == nil {
 		return nil
 	}
-	record, err := recordOf(head.Domain, got.message.Block)
+	record, err := recordOf(domain, got.message.Block)
 	if err != nil || record.Certificate.Block != hash {
 		s.asker.reject(got)
 		return nil //nolint:nilerr // The peer is at fault, not this node.
 	}
-	if err := s.config.Blocks.Fill(record); err != nil {
-		return fmt.Errorf("saving block %d: %w", top, err)
+	if err := save(record); err != nil {
+		return fmt.Errorf("saving block %d: %w", record.Header.Height, err)
 	}
 	s.asker.wakeBy(s.asker.now)
 	return nil

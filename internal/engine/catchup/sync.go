@@ -8,7 +8,6 @@
 package catchup
 
 import (
-	"errors"
 	"log/slog"
 	"time"
 
@@ -183,7 +182,7 @@ func (s *Sync) Advance(head *ledger.Head, hold Hold, now time.Duration) (found F
 	found, restoring, err := s.advanceRestore(head, now)
 	if err == nil && found.Header == nil && !restoring {
 		found = s.nextBlock(head, now)
-		err = errors.Join(s.backfill(head), s.keepAncestors(), s.keepCertificates(head))
+		err = s.keepHistory(head)
 	}
 	s.wake = s.asker.end()
 	return found, s.wake, err
