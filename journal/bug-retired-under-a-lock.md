@@ -1,16 +1,34 @@
-# A ledger that retires under a lock needs a vote to end
+# A ledger that retired under a lock needed a vote to end
 
-Found when [a test failed once](the-provider-records-the-end.md#a-lock-at-the-retirement). It is still open.
+Found when [a test failed once](the-provider-records-the-end.md#a-lock-at-the-retirement). An independent tester (a model) then showed it on real processes, on two or three of eight ledgers.
 
-**How it shows.** A ledger stalls after a third of its power has locked on a block, and is then retired. Every validator comes back, but too few close it. Its last transactions stay `unknown` until the validators run `harbor consumer end`.
+**How it showed.** A ledger stalled after a third of its power had locked on a block, and was retired. Every validator came back, but too few closed it.
 
-**Cause.** Rule S5 lets no signer close below its lock, since that block may be final. Nobody votes on a retired ledger, so the lock never goes.
+**Cause.** Rule S5 lets no signer close below its lock, since that block may be final. Nobody voted on a retired ledger, so the lock never went.
 
-| Option, by reasoning only | What it takes |
+**Fix.** A retired ledger finishes a locked block, and begins no other. A validator that has closed can never help with that, so each first takes a roll call, from the statuses that peers already send.
+
+| It hears | It |
+| --- | --- |
+| A quorum without a lock | Closes |
+| A third with a lock | Votes until the block is final, and closes after it |
+| For 4 s, a quorum of which fewer have a lock | The same |
+| No quorum | Waits if it has voted at that height. Otherwise it closes after 4 s, if nobody has a lock: the quorum that prepared a block can finish it alone |
+
+The signer's rules are unchanged, so a lie in the roll call can cost only time.
+
+| Other options, by reasoning only | Verdict |
 | --- | --- |
 | Close in spite of the lock | Unsafe. The validator's own commit may be in a certificate that a client holds |
-| Send the signed commits again | It helps only if a quorum committed in one round |
-| Let a retired ledger finish a locked block | Validators without a lock have closed by then, and S5 forbids them to vote. If they hold a third, the block cannot become final either. So closings would have to wait for a roll call |
-| A closing that names its lock, which the provider weighs | A new form of closing. More than a third that never committed then proves that the block is not final, if none of them lies |
+| End below the block once a third say that they never committed it | Unsafe if one of them lies |
+| Close at the locked block, and certify it once the provider has recorded it | If validators left in between, the end would name a block that no client can verify, for ever |
 
-**Test.** `TestALedgerThatRetiresUnderALockIsClosedOnceVotesGetThrough` is expected to fail.
+**Tests.** `TestALedgerThatRetiresUnderALockIsClosedOnceVotesGetThrough` was expected to fail, and passes. `TestALedgerIsClosedWhereverInARoundHalfItsValidatorsWereCutOff` tries 24 moments.
+`TestALedgerThatLostItsQuorumAtAnyMomentIsClosedOnceItsValidatorsReturn` runs real processes, and `TestAVoteEndsALedgerThatHasLostHalfItsValidators` no longer avoids the middle of a round.
+
+**Cost.** A closing may take one more exchange of statuses, or 4 s without a quorum. Validators that have voted at the last height must be up together, and not merely in turn. A block from before the retirement may become final after it.
+
+## What still needs a vote
+
+Nobody believes the votes of a set that has been paid, unless the present validators cover it with the same keys. So its locked block cannot be finished.
+A validator that returns just as the 4 s end can also make some close while others vote.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"harbor/chain"
+	"harbor/internal/engine/pace"
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
