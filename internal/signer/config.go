@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"math"
 	"time"
 
 	"harbor/chain"
@@ -40,6 +41,11 @@ type Status struct {
 	Memory
 	// Copied means that it is Lost only because it is a copy, and so may not be the newest.
 	Copied bool
-	// RecoveredAt, unless zero, is the height of the newest final block when rule R4 last ended.
+	// RecoveredAt, unless zero, is the height of the newest final block when rule R4 last ended, or at the first
+	// vote for a block after Forget. The record knows nothing of what the validator did up to there.
 	RecoveredAt uint64
 }
+
+// untilNextVote is the RecoveredAt of a record that has been forgotten. No skip or certificate can stand in for that
+// vote, since a node that is still catching up shows those of old heights.
+const untilNextVote = math.MaxUint64

@@ -65,7 +65,17 @@ func TakeForCopy(folder disk.FS) error {
 
 // Forget leaves the record of a validator that has never signed. One that has signed needs that only if the blocks
 // below its position are gone from every node, and it will then sign other blocks in their place.
-func Forget(folder disk.FS) error { return (&recordFile{fs: folder, now: time.Now}).rest(blank()) }
+// A closing stays, since a successor may rest on it.
+func Forget(folder disk.FS) error {
+	file, found, err := openRecord(folder, nil, false)
+	if err != nil {
+		// This is also the way out of a record that cannot be read.
+		file, found = &recordFile{fs: folder, now: time.Now}, blank()
+	}
+	forgotten := blank()
+	forgotten.Closed, forgotten.RecoveredAt = found.Closed, untilNextVote
+	return file.rest(forgotten)
+}
 
 // MayAbandon says why Abandon would refuse a height, or is nil.
 func (m *Memory) MayAbandon(height uint64) error {

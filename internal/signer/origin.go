@@ -2,6 +2,7 @@ package signer
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"harbor/chain"
@@ -56,6 +57,24 @@ func (r *record) isBehind(label []byte) bool {
 	// Without a time of creation, an earlier file may have had the same identity.
 	isOfItsFile := err == nil && newest.File == r.Origin.File && (newest.File.Born != 0 || newest.Written >= r.Origin.Written)
 	return isOfItsFile && newest.Number > r.Number
+}
+
+// disownLinks makes a copy of the file that is about to be replaced, if a backup has a hard link to that. It would
+// otherwise live on with its identity and an old record. This precedes the rename, so a crash between them costs only a wait.
+func (f *recordFile) disownLinks(newest record) (err error) {
+	if names, err := f.fs.List(); err != nil || newest.Version == 0 || !slices.Contains(names, recordName) {
+		return err
+	}
+	file, err := f.fs.Open(recordName)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if stamp, err := disk.StampOf(file); err != nil || stamp.Links <= 1 {
+		return err
+	}
+	newest.Number, newest.Origin.File = newest.Number+1, disk.Identity{}
+	return (&recordFile{file: file, last: newest}).flushLast()
 }
 
 // A lateWrite is one that the file system has stamped so late that it would be taken for a restore.

@@ -46,6 +46,8 @@ type recordFile struct {
 	file  disk.File
 	last  record
 	trust trust
+	// lacksLabel means that the folder takes none. Only a new file for each write then tells an older record from the newest.
+	lacksLabel bool
 	// encoded is reused for each write.
 	encoded []byte
 }
@@ -133,8 +135,10 @@ func (f *recordFile) store(s *state) error {
 		if f.holds(&s.Status) {
 			return nil
 		}
-		if f.last.Origin.allowsWriteAt(f.now()) {
-			if err := f.overwrite(s); !isLate(err) {
+		if f.last.Origin.allowsWriteAt(f.now()) && !f.lacksLabel {
+			switch err := f.overwrite(s); {
+			case isLate(err), err == nil && f.lacksLabel:
+			default:
 				return f.giveUpOn(err)
 			}
 		}
@@ -190,7 +194,7 @@ func (f *recordFile) overwrite(s *state) error {
 	if err := f.flushLast(); err != nil {
 		return err
 	}
-	disk.SetLabel(f.fs, codec.Encode(&flushed{f.last.Origin.File, f.last.Number, f.last.Origin.Written}))
+	f.lacksLabel = !disk.SetLabel(f.fs, codec.Encode(&flushed{f.last.Origin.File, f.last.Number, f.last.Origin.Written}))
 	return f.checkOrigin()
 }
 
@@ -237,6 +241,7 @@ func (f *recordFile) replace(s *state, from origin) (err error) {
 		return err
 	}
 	from.File = stamp.Identity
+	replaced := f.last
 	f.last, f.trust = record{Version: formatVersion, Origin: from, Domain: f.domain, Keys: s.keys, Status: s.Status}, s.trust
 	if t := s.trust; t.set != nil {
 		if err := trustPlace.write(f.file, codec.Encode(&storedTrust{t.height, t.providerHeight, t.set.Encode()})); err != nil {
@@ -244,6 +249,9 @@ func (f *recordFile) replace(s *state, from origin) (err error) {
 		}
 	}
 	if err := f.flushLast(); err != nil {
+		return err
+	}
+	if err := f.disownLinks(replaced); err != nil {
 		return err
 	}
 	if err := f.fs.Rename(draftName, recordName); err != nil {

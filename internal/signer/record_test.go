@@ -1,7 +1,9 @@
 package signer
 
 import (
+	"errors"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -161,6 +163,58 @@ func TestCopiesOnARealDisk(t *testing.T) {
 		require.False(t, b.restart().Lost)
 		require.NoError(t, folder.Close())
 	}
+}
+
+func TestAHardLinkedBackupIsACopyOnceTheOriginalHasRunOn(t *testing.T) {
+	for _, stops := range []bool{true, false} {
+		root := t.TempDir()
+		original, backup := filepath.Join(root, "home", recordName), filepath.Join(root, recordName)
+		folder := must(disk.OpenDir(filepath.Dir(original)))
+		b := (&bench{t: t}).on(folder, founders)
+		if stops {
+			require.NoError(t, b.Close())
+		}
+		require.NoError(t, os.Link(original, backup))
+		if stops {
+			b.restart()
+		}
+		b.commit(1)
+		require.NoError(t, b.Close())
+		require.False(t, b.restart().Lost, "a backup does the original no harm")
+		b.commit(2)
+		require.NoError(t, b.Close())
+		require.NoError(t, os.Rename(backup, original))
+		require.True(t, b.restart().Copied)
+		require.NoError(t, errors.Join(b.Close(), folder.Close()))
+	}
+}
+
+func TestWithoutLabelsARecordThatWasCopiedOverAtOnceKnowsIt(t *testing.T) {
+	b, folder := newBench(t)
+	b.config.Disk = struct{ disk.FS }{folder}
+	b.restart()
+	b.commit(1)
+	backup := folder.Clone()
+	b.commit(2)
+	restored := folder.Clone()
+	folder.Crash(rand.New(rand.NewPCG(1, 1)))
+	require.False(t, b.restart().Lost, "a power cut is no restore")
+
+	restored.SetClock(b.config.Now)
+	restored.Overwrite(backup, false)
+	b.config.Disk = struct{ disk.FS }{restored}
+	require.True(t, b.restart().Copied)
+}
+
+func TestAForgottenLedgerStaysClosed(t *testing.T) {
+	b, folder := newBench(t)
+	b.config.Retired = func() bool { return true }
+	b.restart()
+	b.meets(&Request{Close: &Proof{}})
+	require.NoError(t, b.Close())
+	require.NoError(t, Forget(folder))
+	b.restart()
+	b.refuses(Unsafe, voteFor(Proof{}, say(chain.KindPrepare, plain(1, "x"), 0)))
 }
 
 // BenchmarkCalmBlock is a signer's work for one block among 150 equal validators, on the real disk.

@@ -50,6 +50,9 @@ func (c *change) vote(statements []chain.Statement) error {
 		if err := c.add(s); err != nil {
 			return err
 		}
+		if s.Kind != chain.KindSkip && c.RecoveredAt == untilNextVote {
+			c.RecoveredAt = at.Height - 1
+		}
 	}
 	return nil
 }

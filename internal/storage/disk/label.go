@@ -6,7 +6,7 @@ import "golang.org/x/sys/unix"
 // never flushed: a power cut may bring back an earlier one. Some file systems keep none, and that is no error.
 type labelled interface {
 	Label() []byte
-	SetLabel([]byte)
+	SetLabel([]byte) bool
 }
 
 const (
@@ -23,11 +23,10 @@ func LabelOf(folder FS) []byte {
 	return nil
 }
 
-// SetLabel replaces a folder's label, if it can have one.
-func SetLabel(folder FS, label []byte) {
-	if l, can := folder.(labelled); can {
-		l.SetLabel(label)
-	}
+// SetLabel replaces a folder's label, and reports whether it could.
+func SetLabel(folder FS, label []byte) bool {
+	l, can := folder.(labelled)
+	return can && l.SetLabel(label)
 }
 
 // PeekLabel is LabelOf for a folder that another process may have open.
@@ -44,4 +43,6 @@ func PeekLabel(path string) []byte {
 func (d *Dir) Label() []byte { return PeekLabel(d.path) }
 
 // SetLabel replaces the folder's label, if the file system allows.
-func (d *Dir) SetLabel(label []byte) { _ = unix.Setxattr(d.path, labelAttribute, label, 0) }
+func (d *Dir) SetLabel(label []byte) bool {
+	return unix.Setxattr(d.path, labelAttribute, label, 0) == nil
+}

@@ -11,6 +11,8 @@ type Stamp struct {
 	Identity Identity
 	// Changed is when the file's content, name, owner or other times last changed.
 	Modified, Changed time.Time
+	// Links counts the file's names.
+	Links uint64
 }
 
 // An Identity tells a file from its copies. Born is 0 where the file system does not keep it, and an inode's

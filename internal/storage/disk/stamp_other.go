@@ -14,5 +14,5 @@ func (f file) Stamp() (Stamp, error) {
 	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
 		return Stamp{}, &fs.PathError{Op: "fstat", Path: f.Name(), Err: err}
 	}
-	return Stamp{Identity{stat.Ino, uint64(stat.Btim.Nano())}, time.Unix(stat.Mtim.Unix()), time.Unix(stat.Ctim.Unix())}, nil
+	return Stamp{Identity{stat.Ino, uint64(stat.Btim.Nano())}, time.Unix(stat.Mtim.Unix()), time.Unix(stat.Ctim.Unix()), uint64(stat.Nlink)}, nil
 }

@@ -52,10 +52,11 @@ func (d *Disk) Label() []byte {
 }
 
 // SetLabel replaces the folder's label.
-func (d *Disk) SetLabel(label []byte) {
+func (d *Disk) SetLabel(label []byte) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.label = label
+	return true
 }
 
 func (f *file) Stamp() (stamp disk.Stamp, err error) {

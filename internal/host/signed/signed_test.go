@@ -1,0 +1,57 @@
+package signed
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/host/home"
+	"harbor/internal/signer"
+)
+
+var (
+	ownKey  = chain.KeyFromSeed([32]byte{1})
+	members = []chain.Validator{{Name: "north", Power: 1, Key: ownKey.Public()}}
+)
+
+func ledgerIn(t *testing.T, h home.Home, id chain.LedgerID, launchedAt uint64) Ledger {
+	l, err := Apart(h, &chain.Genesis{Domain: chain.Domain{Network: chain.Hash{7}, Ledger: id}, Validators: members, ProviderHeight: launchedAt})
+	require.NoError(t, err)
+	return l
+}
+
+// askOnce opens the ledger's signer for one request.
+func askOnce(t *testing.T, l Ledger, request *signer.Request) *signer.Reply {
+	opened, err := l.Open(signer.Config{Keys: []chain.PrivateKey{ownKey}})
+	require.NoError(t, err)
+	reply, err := signer.Ask(opened, request)
+	require.NoError(t, err)
+	require.NoError(t, opened.Close())
+	return reply
+}
+
+func recall(t *testing.T, l Ledger) *signer.Reply {
+	return askOnce(t, l, &signer.Request{Recall: &signer.Recall{}})
+}
+
+func vote(t *testing.T, l Ledger, kind chain.Kind, height uint64, block chain.Hash) {
+	statement := chain.Statement{Kind: kind, Position: chain.Position{Height: height}, Block: block}
+	askOnce(t, l, &signer.Request{Vote: &signer.Vote{Key: ownKey.Public(), Statements: []chain.Statement{statement}}})
+}
+
+func TestForgettingTheProviderMakesNoOlderConsumerLookNew(t *testing.T) {
+	h := home.Home(t.TempDir())
+	require.NoError(t, os.Mkdir(h.Path("genesis"), 0o700))
+	provider := ledgerIn(t, h, chain.ProviderID, 0)
+	require.NoError(t, provider.Forget())
+	require.True(t, recall(t, ledgerIn(t, h, 1, 50)).Memory.Lost)
+
+	vote(t, provider, chain.KindSkip, 1, chain.Hash{})
+	require.True(t, recall(t, ledgerIn(t, h, 2, 50)).Memory.Lost, "a node skips before it knows how far the ledger has got")
+
+	vote(t, provider, chain.KindPrepare, 2, chain.Hash{1})
+	require.True(t, recall(t, ledgerIn(t, h, 3, 1)).Memory.Lost)
+	require.False(t, recall(t, ledgerIn(t, h, 4, 2)).Memory.Lost)
+}
