@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/consensus"
 	"harbor/internal/storage/disk"
 )
 
@@ -25,6 +26,12 @@ func Inspect(folder string) (Status, error) {
 func (c *Config) BringsKeyTo(folder string) bool {
 	_, last, err := peek(folder)
 	return err == nil && c.bringsKey(last.Keys)
+}
+
+// MayNeed is false if the record in a folder shows that its ledger has done with a key.
+func MayNeed(folder string, key chain.PublicKey) bool {
+	found, _, err := peek(folder)
+	return err != nil || found.trust.set == nil || consensus.Seats(found.trust.set, []chain.PublicKey{key})
 }
 
 func peek(folder string) (*state, record, error) {

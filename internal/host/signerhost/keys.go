@@ -3,6 +3,7 @@ package signerhost
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,7 +13,9 @@ import (
 	"harbor/client/staking"
 	"harbor/internal/host/home"
 	"harbor/internal/host/inquiry"
+	"harbor/internal/host/signed"
 	"harbor/internal/host/signingkeys"
+	"harbor/internal/signer"
 )
 
 // A keyring holds the signing keys, the newest first.
@@ -20,7 +23,42 @@ type keyring struct {
 	home       home.Home
 	passphrase string
 	keys       atomic.Pointer[[]chain.PrivateKey]
-	adding     sync.Mutex
+
+	// changing guards the rest.
+	changing sync.Mutex
+	spares   signingkeys.Spares
+	// isUnstored means that a key's file could not be written back, and that this has been logged.
+	isUnstored bool
+}
+
+func newKeyring(options Options) (*keyring, error) {
+	k := &keyring{home: options.Home, passphrase: options.Passphrase, spares: signingkeys.Spares{Home: options.Home, Passphrase: options.Passphrase}}
+	return k, k.hold(options.Keys)
+}
+
+func (k *keyring) hold(keys []chain.PrivateKey) error {
+	k.keys.Store(&keys)
+	return k.spares.Hold(keys)
+}
+
+// mend writes back a key whose last copy may be in this process.
+func (k *keyring) mend(log *slog.Logger) {
+	k.changing.Lock()
+	defer k.changing.Unlock()
+	mended, err := k.spares.Mend(k.isSpent)
+	for _, path := range mended {
+		log.Warn("a signing key that may still be needed was missing or damaged, and has been written back; keep a backup of it", "file", path)
+	}
+	if err != nil && !k.isUnstored {
+		log.Error("A SIGNING KEY IS NOT ON THE DISK: do not stop this signer", "cause", err)
+	}
+	k.isUnstored = err != nil
+}
+
+func (k *keyring) isSpent(key chain.PublicKey) bool {
+	ledgers, err := Recorded(k.home)
+	mayNeed := func(genesis *chain.Genesis) bool { return signer.MayNeed(signed.Folder(k.home, genesis.Ledger), key) }
+	return key != k.private()[0].Public() && err == nil && !slices.ContainsFunc(ledgers, mayNeed) && k.checkUnpublished(key) == nil
 }
 
 func (k *keyring) private() []chain.PrivateKey { return *k.keys.Load() }
@@ -28,8 +66,8 @@ func (k *keyring) private() []chain.PrivateKey { return *k.keys.Load() }
 // add makes the next key. The signer holds two, so it checks for itself that the one which goes is not in use.
 // Otherwise a host could silence the validator on every ledger by asking twice.
 func (k *keyring) add() (chain.PublicKey, error) {
-	k.adding.Lock()
-	defer k.adding.Unlock()
+	k.changing.Lock()
+	defer k.changing.Unlock()
 	held, next := k.private(), chain.NewPrivateKey()
 	if len(held) > 1 {
 		if err := k.checkUnpublished(held[1].Public()); err != nil {
@@ -39,8 +77,7 @@ func (k *keyring) add() (chain.PublicKey, error) {
 	if err := signingkeys.AddSealed(k.home, next, k.passphrase); err != nil {
 		return chain.PublicKey{}, err
 	}
-	k.keys.Store(&[]chain.PrivateKey{next, held[0]})
-	return next.Public(), nil
+	return next.Public(), k.hold([]chain.PrivateKey{next, held[0]})
 }
 
 func (k *keyring) checkUnpublished(key chain.PublicKey) error {

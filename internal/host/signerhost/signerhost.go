@@ -81,7 +81,12 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	s := newServer(options, identity.Public(), config)
+	keys, err := newKeyring(options)
+	if err != nil {
+		return err
+	}
+	defer keys.mend(options.Log)
+	s := newServer(options, identity.Public(), config, keys)
 
 	ctx, stop := context.WithCancel(ctx)
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -95,6 +100,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		tasks.Go(func() error { s.keepRenewed(ctx); return nil })
 		for sleep.For(ctx, reloadEvery) {
 			s.reload()
+			keys.mend(s.Log)
 		}
 	}
 	stop()
@@ -103,10 +109,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	return err
 }
 
-func newServer(options Options, id chain.PublicKey, config *Config) *server {
-	s := &server{Options: options, id: id, keyring: &keyring{home: options.Home, passphrase: options.Passphrase}, metrics: newMetrics()}
+func newServer(options Options, id chain.PublicKey, config *Config, keys *keyring) *server {
+	s := &server{Options: options, id: id, keyring: keys, metrics: newMetrics()}
 	s.config.Store(config)
-	s.keyring.keys.Store(&options.Keys)
 	s.ledgers = &ledgers{home: s.Home, log: s.Log, keys: s.keyring, metrics: s.metrics, byID: map[chain.LedgerID]*ledger{}}
 	s.refused = &refusals{log: s.Log, metrics: s.metrics}
 	s.metrics.registry.MustRegister(gauges{s.ledgers})

@@ -15,6 +15,7 @@ import (
 	"harbor/internal/host/home"
 	"harbor/internal/host/remotesigner"
 	"harbor/internal/host/signerhost"
+	"harbor/internal/host/signingkeys"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/signer/shift"
 )
@@ -193,4 +194,18 @@ func TestTheFirstBeatOfEveryConnectionIsAnswered(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, answer.Trouble)
 	}
+}
+
+func TestADamagedKeyIsWrittenBack(t *testing.T) {
+	t.Parallel()
+	v := newVault(t, signerhost.Create)
+	require.NoError(t, v.allow("alpha").AddKey(t.Context()))
+	held, err := signingkeys.Read(v.Home)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(signingkeys.Path(v.Home, 1)))
+	require.NoError(t, os.Truncate(signingkeys.Path(v.Home, 2), 9))
+	eventually(t, func() bool { return v.logged("has been written back") == 2 })
+	stored, err := signingkeys.Read(v.Home)
+	require.NoError(t, err)
+	require.Equal(t, signingkeys.Public(held), signingkeys.Public(stored))
 }

@@ -1,0 +1,91 @@
+package signingkeys
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/host/home"
+)
+
+// Spares do for a remote signer what a Guard does for a supervisor: they write back the file of a key that is held in memory.
+type Spares struct {
+	Home       home.Home
+	Passphrase string
+
+	kept []spare
+}
+
+// A spare has its file's bytes, since to open an encrypted key at each check would take a second.
+type spare struct {
+	key  chain.PrivateKey
+	path string
+	text []byte
+}
+
+// Hold finds the files of the keys that the signer now holds, and lets go of any other.
+func (s *Spares) Hold(keys []chain.PrivateKey) error {
+	held := Public(keys)
+	s.kept = slices.DeleteFunc(s.kept, func(each spare) bool { return !slices.Contains(held, each.key.Public()) })
+	numbers, err := numbersIn(Folder(s.Home))
+	for _, number := range slices.Backward(numbers) {
+		path := Path(s.Home, number)
+		text, _ := os.ReadFile(path) // A key that is held has just been read.
+		file, _ := home.ParseKeyFile(text)
+		isKept := slices.ContainsFunc(s.kept, func(each spare) bool { return each.key.Public() == file.Public })
+		if i := slices.Index(held, file.Public); i >= 0 && !isKept {
+			s.kept = append(s.kept, spare{keys[i], path, text})
+		}
+	}
+	return err
+}
+
+// Mend writes back each file that is missing or damaged, and returns their paths. A key that is spent stays destroyed.
+func (s *Spares) Mend(isSpent func(chain.PublicKey) bool) (mended []string, failure error) {
+	var kept []spare
+	for _, each := range s.kept {
+		if !s.isStored(&each) {
+			if isSpent(each.key.Public()) {
+				continue
+			}
+			err := s.writeBack(each)
+			if failure = errors.Join(failure, err); err == nil {
+				mended = append(mended, each.path)
+			}
+		}
+		kept = append(kept, each)
+	}
+	s.kept = kept
+	return mended, failure
+}
+
+func (s *Spares) isStored(held *spare) bool {
+	text, _ := os.ReadFile(held.path) // A file that cannot be read holds no key.
+	if bytes.Equal(text, held.text) {
+		return true
+	}
+	file, err := home.ParseKeyFile(text)
+	if err != nil || file.Public != held.key.Public() {
+		return false
+	}
+	if _, err := file.Open(s.Passphrase); err != nil {
+		return false
+	}
+	held.text = text
+	return true
+}
+
+// writeBack sets aside whatever is in the key's place, since one changed digit makes a plain key's file that of another key.
+func (s *Spares) writeBack(held spare) error {
+	if _, err := os.Stat(s.Home.Path("signed")); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s is gone, and its home seems to be being deleted", held.path)
+	}
+	if err := home.SetAside(held.path); err != nil {
+		return err
+	}
+	return home.WriteSealedKey(held.path, held.key, s.Passphrase)
+}

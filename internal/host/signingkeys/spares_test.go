@@ -1,0 +1,31 @@
+package signingkeys
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/host/home"
+)
+
+func TestSparesMendAChangedDigitAndLeaveASpentKeyDestroyed(t *testing.T) {
+	h, old, current := home.Home(t.TempDir()), chain.KeyFromSeed([32]byte{1}), chain.KeyFromSeed([32]byte{2})
+	require.NoError(t, AddFirst(h, old))
+	require.NoError(t, Add(h, current))
+	spares := Spares{Home: h}
+	require.NoError(t, spares.Hold([]chain.PrivateKey{current, old}))
+
+	text, err := os.ReadFile(Path(h, 2))
+	require.NoError(t, err)
+	text[0]++
+	require.NoError(t, os.WriteFile(Path(h, 2), text, 0o600))
+	require.NoError(t, os.Remove(Path(h, 1)))
+	mended, err := spares.Mend(func(key chain.PublicKey) bool { return key == old.Public() })
+	require.NoError(t, err)
+	require.Equal(t, []string{Path(h, 2)}, mended)
+	stored, err := Read(h)
+	require.NoError(t, err)
+	require.Equal(t, []chain.PublicKey{current.Public()}, Public(stored))
+}
