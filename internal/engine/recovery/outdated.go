@@ -10,8 +10,9 @@ import (
 
 // FindsOutdated applies R9 to the parent of h, and reports whether that has put the node under R4. Its peers must then be told, and asked again.
 func (r *Recovery) FindsOutdated(h *height.Height) bool {
-	defer r.findOutdatedPeers(h)
-	vote, found := r.forgottenVote(h)
+	shown := r.turnouts(h)
+	defer r.findOutdatedPeers(h, shown)
+	vote, found := r.forgottenVote(shown)
 	if !found {
 		return false
 	}
@@ -31,16 +32,59 @@ func (r *Recovery) FindsOutdated(h *height.Height) bool {
 	return true
 }
 
-// forgottenVote passes over the blocks that the node started with, which an operator may have told the signer to forget.
-func (r *Recovery) forgottenVote(h *height.Height) (_ chain.Vote, found bool) {
-	commit := h.ParentCommit
-	if commit == nil || commit.Height <= r.accountedFor || !r.Seat.Signed().Lacks(commit.Statement) {
-		return chain.Vote{}, false
+// A turnout is who has committed one block.
+type turnout struct {
+	height uint64
+	set    *chain.Set
+	has    func(seat int) bool
+	// certificate may have to be read from the log.
+	certificate func() (*chain.Certificate, error)
+}
+
+// turnouts returns what the parent of h shows: its attendance, and its certificate, which may leave out a third of the power.
+func (r *Recovery) turnouts(h *height.Height) (shown []turnout) {
+	before, parent := r.newest, h.Parent
+	r.newest = parent
+	if before != nil && before.Height > 0 && before.Height+1 == parent.Height && !parent.IsQuick() {
+		set := before.FullSigners()
+		shown = append(shown, turnout{
+			height: before.LastFull().Height, set: set,
+			has:         func(seat int) bool { return !slices.Contains(parent.Absent, set.Members()[seat].Name) },
+			certificate: func() (*chain.Certificate, error) { return r.attendanceIn(parent.Height) },
+		})
 	}
-	self := r.Seat.In(h.Parent.Signers)
-	for vote := range commit.Votes() {
-		if int(vote.Signer) == self {
-			return vote, true
+	if commit := h.ParentCommit; commit != nil {
+		shown = append(shown, turnout{commit.Height, parent.Signers, commit.Has, func() (*chain.Certificate, error) { return commit, nil }})
+	}
+	return shown
+}
+
+// attendanceIn is nil for a quick block.
+func (r *Recovery) attendanceIn(number uint64) (*chain.Certificate, error) {
+	record, err := r.Seat.Blocks.Record(number)
+	if err != nil {
+		return nil, err
+	}
+	body, err := chain.DecodeBody(record.Body)
+	if err != nil {
+		return nil, err
+	}
+	return body.Attendance, nil
+}
+
+// forgottenVote passes over the blocks that the node started with, which an operator may have told the signer to forget.
+func (r *Recovery) forgottenVote(shown []turnout) (_ chain.Vote, found bool) {
+	for _, t := range shown {
+		self, signed := r.Seat.In(t.set), r.Seat.Signed()
+		if t.height <= r.accountedFor || t.height < signed.Position.Height || self < 0 || !t.has(self) {
+			continue
+		}
+		if commit, err := t.certificate(); err == nil && commit != nil && signed.Lacks(commit.Statement) {
+			for vote := range commit.Votes() {
+				if int(vote.Signer) == self {
+					return vote, true
+				}
+			}
 		}
 	}
 	return chain.Vote{}, false
@@ -48,18 +92,19 @@ func (r *Recovery) forgottenVote(h *height.Height) (_ chain.Vote, found bool) {
 
 // findOutdatedPeers has a node that has lost its data judge answers by the blocks that it fetches, as another does by those that
 // it started with. A peer with as old a disk may be slower to find its own vote. To forget an answer is always safe.
-func (r *Recovery) findOutdatedPeers(h *height.Height) {
-	commit := h.ParentCommit
-	if commit == nil || !r.Seat.Restart.HasLostData() || h.Parent.Time.Add(h.Parent.Settings.ClockAllowance) >= r.startTime {
+func (r *Recovery) findOutdatedPeers(h *height.Height, shown []turnout) {
+	if !r.Seat.Restart.HasLostData() || h.Parent.Time.Add(h.Parent.Settings.ClockAllowance) >= r.startTime {
 		return
 	}
-	for seat, member := range h.Parent.Signers.Members() {
-		if !commit.Has(seat) || slices.Contains(r.Seat.Keys, member.Key) {
-			continue
-		}
-		r.votedAt[member.Key] = max(r.votedAt[member.Key], commit.Height)
-		if answer, found := r.Seat.Restart.AnswerOf(member.Key); found && !answer.Lost && r.hasForgotten(answer.Position, member.Key) {
-			r.Seat.Restart.Forget(member.Key)
+	for _, t := range shown {
+		for seat, member := range t.set.Members() {
+			if !t.has(seat) || slices.Contains(r.Seat.Keys, member.Key) {
+				continue
+			}
+			r.votedAt[member.Key] = max(r.votedAt[member.Key], t.height)
+			if answer, found := r.Seat.Restart.AnswerOf(member.Key); found && !answer.Lost && r.hasForgotten(answer.Position, member.Key) {
+				r.Seat.Restart.Forget(member.Key)
+			}
 		}
 	}
 }
@@ -73,23 +118,35 @@ func (r *Recovery) dropAnswers(p *peerset.Peer) {
 	}
 }
 
-// blocksRecalled is how many certificates a node reads as it starts. Each may leave out a third of the power.
-const blocksRecalled = 16
+// turnsRecalled is how far back a node reads its log as it starts. A turn lasts a block interval, however many quick blocks it has.
+const turnsRecalled = 16
 
-// recallVotes notes the newest height at which the log shows each key to have voted. A block that cannot be read shows nothing.
+// recallVotes notes the newest height at which the log shows each key to have voted. A block that cannot be read
+// shows nothing, and counts as a turn.
 func (r *Recovery) recallVotes() {
 	r.votedAt, r.caughtAt = map[chain.PublicKey]uint64{}, map[chain.PublicKey]uint64{}
-	blocks := r.Seat.Blocks
-	for number := max(blocks.Last(), blocksRecalled) - blocksRecalled + 1; number <= blocks.Last(); number++ {
-		header, headerErr := blocks.Header(number)
-		set, setErr := blocks.Signers(number)
-		if headerErr != nil || setErr != nil {
-			continue
+	for number, turns := r.Seat.Blocks.Last(), 0; number > 0 && turns < turnsRecalled; number-- {
+		if header, err := r.Seat.Blocks.Header(number); err == nil {
+			r.noteVotes(&header.Certificate)
 		}
-		for seat, member := range set.Members() {
-			if header.Certificate.Has(seat) {
-				r.votedAt[member.Key] = number
-			}
+		if attendance, err := r.attendanceIn(number); err != nil || attendance != nil {
+			r.noteVotes(attendance)
+			turns++
+		}
+	}
+}
+
+func (r *Recovery) noteVotes(commit *chain.Certificate) {
+	if commit == nil {
+		return
+	}
+	set, err := r.Seat.Blocks.Signers(commit.Height)
+	if err != nil {
+		return
+	}
+	for seat, member := range set.Members() {
+		if commit.Has(seat) {
+			r.votedAt[member.Key] = max(r.votedAt[member.Key], commit.Height)
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"harbor/internal/engine/part"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/seat"
+	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
 )
 
@@ -38,6 +39,8 @@ type Recovery struct {
 	votedAt map[chain.PublicKey]uint64
 	// caughtAt holds those votes that a key has answered from below.
 	caughtAt map[chain.PublicKey]uint64
+	// newest is the last block that R9 has looked at.
+	newest *ledger.Head
 	// toldLoss means that some peers take this node to have lost its data.
 	toldLoss bool
 	rollCall rollCall

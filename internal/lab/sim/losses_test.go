@@ -9,7 +9,6 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
-	"harbor/internal/knownbug"
 	"harbor/internal/signer"
 	"harbor/internal/storage/disk/memdisk"
 )
@@ -126,7 +125,7 @@ func TestAnIntactNodeDistrustsAnOldDiskThatItsCertificatesLeaveOut(t *testing.T)
 		n.start()
 	}
 	s.runFor(30 * time.Second)
-	knownbug.Expect(t, "old-disks-vouch-for-each-other", func(t require.TestingT) { require.Nil(t, s.violation) })
+	require.Nil(t, s.violation)
 }
 
 // rollBackMost stops every node. The keeper alone has the newest blocks, and the old ones are on disks from before the others stopped.
