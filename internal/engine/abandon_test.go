@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -80,4 +81,19 @@ func TestAnAbandonedBlockIsStillSavedIfEnoughValidatorsHoldIt(t *testing.T) {
 	})
 	c.reach(lock.Height + 1)
 	require.Equal(t, lock.Block, must(c.members[0].Blocks().Header(lock.Height)).Header.Hash())
+}
+
+func TestALostBlockIsNamedWhileAValidatorIsDown(t *testing.T) {
+	c := newCluster(t, 4)
+	lock := c.untilLocked()
+	c.loseVotedBlocks(c.members)
+	running, down := c.members[:3], c.members[3]
+	for _, m := range running {
+		c.unlink(m, down)
+	}
+	c.pass(time.Minute)
+	require.True(t, slices.ContainsFunc(running, func(m *member) bool {
+		problem := m.Status().Problem
+		return strings.Contains(problem, fmt.Sprint("waits for block ", lock.Height)) && strings.Contains(problem, "down (v3)")
+	}))
 }

@@ -57,8 +57,8 @@ func (e *Engine) Status() Status {
 	if status.Problem == "" && e.seat.IsSeated(h) {
 		status.Problem = e.pen.Doubt()
 	}
-	if status.Problem == "" && status.Stalled && len(status.Absent) == 0 {
-		status.Problem = e.recovery.LostBlockProblem(h)
+	if status.Problem == "" && status.Stalled {
+		status.Problem = e.recovery.LostBlockProblem(h, status.Absent)
 	}
 	if status.Problem == "" && status.Stalled && e.waitsForClocks() {
 		status.Problem = "the newest block is stamped " + head.Time.String() + ", ahead of most validators' clocks, and the ledger waits until they reach that; " +

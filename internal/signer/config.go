@@ -24,6 +24,8 @@ type Config struct {
 	Liable     light.Liable
 	// Retired, if set, reports whether the provider is proven to have ended the ledger. Only then is it closed.
 	Retired func() bool
+	// Boot names the present boot of the machine, or is empty if the system does not tell.
+	Boot string
 	// Now is the clock that stamps the disk's files. The default is time.Now.
 	Now func() time.Time
 }

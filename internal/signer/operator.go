@@ -55,14 +55,18 @@ func Create(folder disk.FS, keys ...chain.PublicKey) error {
 	return (&recordFile{fs: folder, now: time.Now}).rest(begun)
 }
 
-// Consent takes an operator's word that a copied record is the newest, and the only one in use. With force it ends
+// Consent takes an operator's word that a copied or unsure record is the newest, and the only one in use. With force it ends
 // any other loss too. If that word is wrong, the validator may sign twice.
 func Consent(folder disk.FS, force bool) error {
-	return amend(folder, false, func(s *state) {
+	err := amend(folder, false, func(s *state) {
 		if s.Copied || force {
 			s.Lost, s.Copied = false, false
 		}
 	})
+	if err != nil {
+		return err
+	}
+	return markBoot(folder, "")
 }
 
 // TakeForCopy is the opposite of Consent. It comes before an Import from files that have been copied.
@@ -81,14 +85,17 @@ func Forget(folder disk.FS) error {
 	}
 	forgotten := blank()
 	forgotten.Closed, forgotten.RecoveredAt = found.Closed, untilNextVote
-	return file.rest(forgotten)
+	if err := file.rest(forgotten); err != nil {
+		return err
+	}
+	return markBoot(folder, "")
 }
 
 // MayAbandon says why Abandon would refuse a height, or is nil.
 func (m *Memory) MayAbandon(height uint64) error {
 	switch at := m.Position.Height; {
-	case height < at:
-		return fmt.Errorf("this validator has passed block %d and is at height %d, so it cannot vote there again without the risk of signing twice", height, at)
+	case height+1 < at, height < at && m.Lock != nil:
+		return fmt.Errorf("a quorum has passed block %d, and this validator is at height %d, so only `moved --forget` can give that block up", height, at)
 	case height > at+1:
 		return fmt.Errorf("this validator is only at height %d, so it is not waiting for block %d", at, height)
 	}
@@ -102,11 +109,24 @@ func Abandon(folder disk.FS, height uint64) (refused error) {
 		if refused = s.MayAbandon(height); refused != nil {
 			return
 		}
-		if s.Abandoned = height; s.Position.Height == height {
-			s.Lock = nil
+		switch s.Position.Height {
+		case height + 1:
+			s.Abandoned = max(s.Abandoned, height)
+			s.forgetParent()
+		case height:
+			s.Abandoned, s.Lock = height, nil
+		default:
+			s.Abandoned = height
 		}
 	})
 	return errors.Join(refused, err)
+}
+
+// forgetParent lets the node follow another block at the height below, where this signer can never vote again.
+func (m *Memory) forgetParent() {
+	if m.Parent = (chain.Hash{}); m.Opening != nil && m.Opening.Kind == chain.KindCommit {
+		m.Opening = nil
+	}
 }
 
 // Import takes what a release before 0.4.0 kept with the node. That is believed, but never moves a record back.

@@ -217,6 +217,25 @@ func TestAForgottenLedgerStaysClosed(t *testing.T) {
 	b.refuses(Unsafe, voteFor(Proof{}, say(chain.KindPrepare, plain(1, "x"), 0)))
 }
 
+func TestASignerThatHasPassedAnAbandonedBlockFollowsItsReplacement(t *testing.T) {
+	b, folder := newBench(t)
+	b.commit(1)
+	b.signs(skip(2, 0), after(1))
+	require.NoError(t, b.Close())
+	require.NoError(t, Abandon(folder, 1))
+	status := b.restart()
+	require.Nil(t, status.Opening, "its node would take the replacement for a fork")
+	require.Equal(t, []any{at(2, 0), []chain.Statement{skip(2, 0)}}, []any{status.Position, status.Statements})
+
+	replacement := plain(1, "y")
+	b.refuses(Unsafe, voteFor(Proof{}.in(1, 1), say(chain.KindPrepare, replacement, 1)))
+	b.signs(say(chain.KindPrepare, plain(2, "y"), 1), final(replacement, founders, founders).in(2, 1))
+	b.commit(3)
+	require.NoError(t, b.Close())
+	require.Error(t, Abandon(folder, 2), "its lock rests on that block")
+	require.Error(t, Abandon(folder, 1))
+}
+
 // BenchmarkCalmBlock is a signer's work for one block among 150 equal validators, on the real disk.
 func BenchmarkCalmBlock(t *testing.B) {
 	indexes := make([]int, 150)

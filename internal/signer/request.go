@@ -15,14 +15,14 @@ type Session interface {
 
 // A Request has exactly one field set. Package codec encodes it.
 type Request struct {
-	// Recall asks for Reply.Keys and Reply.Memory, with its certificates.
+	// Recall asks for Reply.Keys, Reply.Standing and Reply.Memory, with its certificates.
 	Recall *Recall
 	// Vote asks for one signature for each statement, and Reply.Memory.
 	Vote *Vote
 	// Follow moves the signer past the proof's Parent, or without one to its Lock. It is a step toward a set that is
 	// too far from the one that the signer trusts.
 	Follow *Proof
-	// Recover says that rule R4 has ended.
+	// Recover says that rule R4 or R10 has ended.
 	Recover *Recover
 	// Close asks each key to sign chain.ClosingDigest of the proof's Parent, or without one of the genesis.
 	Close *Proof
@@ -101,7 +101,7 @@ type Reply struct {
 	Signatures []chain.Signature `max:"4"`
 	// Memory follows Recall, Vote, Follow, Recover, Outdate and Close. Only after Recall do its certificates have signatures.
 	Memory *Memory
-	// Standing follows Position and Whereabouts.
+	// Standing follows Recall, Position and Whereabouts.
 	Standing *Standing
 	// Lock follows Lock.
 	Lock *consensus.LockReport
@@ -110,7 +110,7 @@ type Reply struct {
 // Standing is how far a validator has got.
 type Standing struct {
 	Position chain.Position
-	// Locked means that it may have committed a block at that height, and Lost that it would not know (R4).
+	// Locked means that it may have committed a block at that height, and Lost that it would not know (R4 or R10).
 	Locked, Lost bool
 }
 

@@ -47,14 +47,22 @@ func (c *change) vote(statements []chain.Statement) error {
 		}
 	}
 	for _, s := range statements {
+		// A node has its last votes signed again as it starts.
+		if s.Kind != chain.KindSkip && c.Lacks(s) {
+			c.noteCleared(at.Height)
+		}
 		if err := c.add(s); err != nil {
 			return err
 		}
-		if s.Kind != chain.KindSkip && c.RecoveredAt == untilNextVote {
-			c.RecoveredAt = at.Height - 1
-		}
 	}
 	return nil
+}
+
+// noteCleared takes a new vote for a block as the node's word that the restart rules are met. A node of release 0.4.0 gives no other for R10.
+func (c *change) noteCleared(height uint64) {
+	if c.isUnsure = false; c.RecoveredAt == untilNextVote {
+		c.RecoveredAt = height - 1
+	}
 }
 
 func (c *change) add(s chain.Statement) error {
@@ -188,9 +196,9 @@ func (m *Memory) signed(at chain.Position, counts func(EarlyVote) bool) (signed 
 	return signed
 }
 
-// recover takes the node's word that R4 has ended, since the answers that end it come unsigned over the node's links.
+// recover takes the node's word that R4 or R10 has ended, since the answers that end it come unsigned over the node's links.
 func (c *change) recover(at chain.Position) error {
-	if !c.Lost {
+	if c.isUnsure = false; !c.Lost {
 		return nil
 	}
 	if c.Position.Before(at) {

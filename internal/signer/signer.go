@@ -1,5 +1,5 @@
 // Package signer holds a validator's keys, and its memory of what they have signed on one ledger. It takes nothing
-// on its node's word but the end of rule R4, so a node that is wiped, restored or hostile cannot make it break these:
+// on its node's word but the end of R4 and R10, so a node that is wiped, restored or hostile cannot make it break these:
 //
 //	S1  It signs one statement of each kind at a position, and only after its record of that is flushed.
 //	S2  It signs only at its position, which moves only forward, and only on a certificate. The exception is an
@@ -12,6 +12,7 @@
 //	    never votes after that.
 //	S6  A record that is a copy, is missing, is that of other keys, or lacks a vote that they have signed
 //	    may not be the newest. The signer then says that R4 applies.
+//	S7  Once its machine has booted again, the record may be that of a rolled-back disk. The signer then says that R10 applies.
 //
 // Early votes make a calm block cost one check of a certificate: the lock, which also proves that the height before is over.
 // A lock that is bound to its parent needs that block's certificate too, and the two share one batch.
@@ -46,6 +47,8 @@ type state struct {
 	Status
 	trust trust
 	keys  keyring
+	// isUnsure means that S7 applies.
+	isUnsure bool
 }
 
 var errClosed = errors.New("the signer has been closed")
@@ -72,6 +75,9 @@ func Open(config Config) (*Signer, error) {
 		}
 	}
 	s := &Signer{config: config, file: file}
+	if err := s.checkBoot(found); err != nil {
+		return nil, err
+	}
 	if !found.Lost {
 		found.keys = found.keys.with(s.config.PublicKeys())
 	}
@@ -110,7 +116,8 @@ func (s *Signer) Do(request *Request) (*Reply, error) {
 func (s *Signer) do(r *Request) (*Reply, error) {
 	switch domain := s.config.Genesis.Domain; {
 	case r.Recall != nil:
-		return &Reply{Keys: s.config.PublicKeys(), Memory: s.stored.Load().memory()}, nil
+		stored := s.stored.Load()
+		return &Reply{Keys: s.config.PublicKeys(), Memory: stored.memory(), Standing: stored.answer(stored.Position)}, nil
 	case r.Vote != nil:
 		return s.vote(r.Vote)
 	case r.Follow != nil:
@@ -122,7 +129,7 @@ func (s *Signer) do(r *Request) (*Reply, error) {
 	case r.Close != nil:
 		return s.close(r.Close)
 	case r.Position != nil:
-		standing := s.stored.Load().standing(r.Position.At)
+		standing := s.stored.Load().answer(r.Position.At)
 		return s.signWithEach(&Reply{Standing: standing}, chain.PositionDigest(domain, r.Position.Nonce, standing.Position, standing.Lost)), nil
 	case r.Whereabouts != nil:
 		standing := s.stored.Load().standing(r.Whereabouts.At)
@@ -199,7 +206,9 @@ func (s *Signer) change(proof *Proof, apply func(*change) error) (*Reply, error)
 	if s.failed = s.file.store(&next); s.failed != nil {
 		return nil, s.failed
 	}
-	s.stored.Store(&next)
+	if before := s.stored.Swap(&next); before.isUnsure && !next.isUnsure {
+		s.noteSure()
+	}
 	memory := next.memory()
 	memory.Opening, memory.Lock = withoutSignatures(memory.Opening), withoutSignatures(memory.Lock)
 	return &Reply{Memory: memory}, nil
@@ -224,6 +233,13 @@ func (s *state) standing(claimed chain.Position) *Standing {
 		claimed = s.Position
 	}
 	return &Standing{Position: claimed, Locked: s.Lock != nil && s.Lock.Height == claimed.Height, Lost: s.Lost}
+}
+
+// answer is standing for the restart rules, under which a signer that is unsure vouches for nobody.
+func (s *state) answer(claimed chain.Position) *Standing {
+	standing := s.standing(claimed)
+	standing.Lost = standing.Lost || s.isUnsure
+	return standing
 }
 
 func (s *Signer) key(public chain.PublicKey) (chain.PrivateKey, error) {

@@ -124,9 +124,10 @@ func (p *Pen) Leap(grounds Grounds, steps []*blockstore.Record) {
 	}
 }
 
-// Recover tells the signer that R4 has ended, unless it knows.
+// Recover tells the signer that R4 or R10 has ended, unless it knows.
 func (p *Pen) Recover(grounds func() Grounds) {
-	if p.stored.Lost && !p.awaits(recovery) {
+	if (p.stored.Lost || p.isUnsure) && !p.awaits(recovery) {
+		p.isUnsure = false
 		p.orders = append(p.orders, &order{kind: recovery, grounds: grounds()})
 	}
 }

@@ -37,6 +37,8 @@ type Pen struct {
 	promised signer.Memory
 	// stored is the signer's memory as of its last reply.
 	stored *signer.Memory
+	// isUnsure means that the signer is under R10, and has not been told of its end.
+	isUnsure bool
 	// doubt is the signer's last refusal for want of proof, until it next meets a request.
 	doubt string
 	// shown is a set that the signer has come to trust, and followedAt the newest height that Follow has looked at.
@@ -60,6 +62,7 @@ func Open(config Config) (*Pen, error) {
 			return nil, fmt.Errorf("asking the signer for its record: %w", err)
 		}
 		p.keys, p.promised, p.stored = reply.Keys, *reply.Memory, reply.Memory
+		p.isUnsure = reply.Standing != nil && reply.Standing.Lost && !reply.Memory.Lost
 	}
 	return p, nil
 }
@@ -69,6 +72,9 @@ func (p *Pen) Keys() []chain.PublicKey { return p.keys }
 
 // Memory returns what has been signed, or is about to be.
 func (p *Pen) Memory() *signer.Memory { return &p.promised }
+
+// IsUnsure reports whether the signer is under R10.
+func (p *Pen) IsUnsure() bool { return p.isUnsure }
 
 // Kept returns the blocks that this node has voted for at a height, and must keep until it ends.
 func (p *Pen) Kept(height uint64) []*chain.Block { return p.config.Shelf.Blocks(height) }

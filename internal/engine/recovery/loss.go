@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"harbor/chain"
@@ -58,7 +59,7 @@ func (r *Recovery) OnIdle(p *peerset.Peer, idle *wire.Idle) (counts bool) {
 
 // OnFinal takes the height of a flushed block, which ends R4 if the node was cleared to sign at or below it.
 func (r *Recovery) OnFinal(number uint64) {
-	if r.Seat.Restart.HasLostData() {
+	if r.Seat.Restart.HasLostData() && !r.Seat.Restart.IsUnsure() {
 		r.accountedFor = max(r.accountedFor, number)
 	}
 	r.Seat.Restart.Recovers(number)
@@ -68,6 +69,10 @@ func (r *Recovery) OnFinal(number uint64) {
 // validators of h may have nothing left to lose. It keeps the signer up to date with both that and the set.
 // It reports, once, that peers must be told that R4 has ended.
 func (r *Recovery) Settle(h *height.Height, doubted bool) (mustTell bool) {
+	// A retired ledger takes no more votes, and its validators need never return.
+	if restart := r.Seat.Restart; restart.IsUnsure() && (r.Seat.Retired() || restart.IsWitnessed(r.Seat.Position(h).Height, h.Set)) {
+		restart.Reassure()
+	}
 	if r.Seat.Restart.HasLostData() && r.Seat.Position(h) == h.Round.Position && !doubted {
 		// The set of an old block may have wiped its disks too, and would clear anything.
 		if h.Self < 0 && h.Parent.Time > r.startTime {
@@ -106,6 +111,9 @@ func (r *Recovery) Problem(h *height.Height, stalled, caughtUp bool) string {
 			wiped = append(wiped, member.Name)
 		}
 	}
+	if r.Seat.Restart.IsUnsure() {
+		return rebootProblem(silent)
+	}
 	problem := "this validator's " + LostRecord + ", so it signs only once over two thirds of the other validators' power has answered it"
 	if len(silent) > 0 {
 		problem += " (no answer from " + strings.Join(silent, ", ") + ")"
@@ -117,6 +125,14 @@ func (r *Recovery) Problem(h *height.Height, stalled, caughtUp bool) string {
 	return problem + "; if that can never be, see `harbor validator moved --help`"
 }
 
+func rebootProblem(silent []string) string {
+	if len(silent) == 0 {
+		return ""
+	}
+	return "most validators' machines have restarted, and cannot tell that from a rolled-back disk, so this one waits for those who may hold later blocks (" +
+		strings.Join(silent, ", ") + "); if this disk was not rolled back, `harbor validator moved` ends the wait"
+}
+
 // LostRecord is part of each problem that comes from a record in doubt.
 const LostRecord = "record of its votes is lost or is a copy"
 
@@ -124,20 +140,32 @@ const LostRecord = "record of its votes is lost or is a copy"
 func (r *Recovery) standbyProblem(h *height.Height, caughtUp bool) string {
 	hasWaited := r.Now().Since(r.startTime).Std() > pace.StalledAfter
 	isLevel := caughtUp && !h.Behind && r.Seat.Position(h) == h.Round.Position
-	if !r.Seat.Restart.AwaitsAnswers() || !hasWaited || !isLevel || r.Seat.Retired() {
+	if !r.Seat.Restart.AwaitsAnswers() || r.Seat.Restart.IsUnsure() || !hasWaited || !isLevel || r.Seat.Retired() {
 		return ""
 	}
 	return "this standby's " + LostRecord + ", and it has yet to get over that; until it has, it may be unable to sign if it gets a seat"
 }
 
-// LostBlockProblem says so if a stalled height waits for a block that this validator lacks.
-func (r *Recovery) LostBlockProblem(h *height.Height) string {
+// LostBlockProblem says so if a stalled height waits for a block that this validator lacks, and not for those who are absent.
+func (r *Recovery) LostBlockProblem(h *height.Height, absent []string) string {
 	// Only a round's leader seeks the block of a lock, so several must have had their turn.
 	const triedRounds = 4
 	awaited := cmp.Or(h.Final(), h.Lock())
 	if awaited == nil || h.Holds(awaited.Block) || !r.Seat.TakesPart(h) || h.Final() == nil && h.Round.Round < awaited.Round+triedRounds {
 		return ""
 	}
-	return fmt.Sprintf("the ledger waits for block %d, which a quorum has voted for and no peer has supplied; "+
-		"if every node that held it has lost its data, see `harbor validator abandon --help`", h.Number)
+	var present uint64
+	for _, member := range h.Set.Members() {
+		if !slices.Contains(absent, member.Name) {
+			present += member.Power
+		}
+	}
+	if !h.Set.IsQuorum(present) {
+		return ""
+	}
+	problem := fmt.Sprintf("the ledger waits for block %d, which a quorum has voted for and no peer has supplied; ", h.Number)
+	if len(absent) > 0 {
+		problem += "look for it first with those who are down (" + strings.Join(absent, ", ") + "); "
+	}
+	return problem + "if every node that held it has lost its data, see `harbor validator abandon --help`"
 }

@@ -1,9 +1,9 @@
 // Package recovery gathers the answers that a validator needs before it signs after a start, and gives its own to others.
-// The rules that weigh them are R1 to R8 of package consensus, and package seat applies those. R9 is here: a node
+// The rules that weigh them are R1 to R8 and R10 of package consensus, and package seat applies those. R9 is here: a node
 // whose blocks show that its signer has forgotten a vote comes under R4.
 //
 //	Status        A peer's reply over a link of its own says how far it has got, and how high its lock is (R8).
-//	Lost          It precedes the reply of a peer that knows that it has lost its data (R4).
+//	Lost          It precedes the reply of a peer that knows that it has lost its data (R4), or may have (R10).
 //	Idle          It follows the reply where no block may ever come, if the peer has not voted (R7).
 //	Call, Answer  The same question and a signed answer, through a third node, for a validator behind a cut.
 //	Lock          It follows an Answer, and says what a Status would of the lock.
@@ -51,6 +51,9 @@ type Recovery struct {
 func (r *Recovery) Start(at chain.Time) {
 	r.startTime, r.accountedFor = at, r.Seat.Blocks.Last()
 	r.recallVotes()
+	if r.Seat.Pen.IsUnsure() {
+		r.Seat.Restart.Doubt()
+	}
 }
 
 // OnReply takes the position in a peer's reply. A greeting from the same height may be lower. It is

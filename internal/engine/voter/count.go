@@ -175,7 +175,8 @@ func (v *Voter) Replay(h *height.Height, block *chain.Block, commit *chain.Certi
 func (v *Voter) TakeFinal(h *height.Height, block *chain.Block, commit *chain.Certificate) {
 	h.Tally.AddCertificate(commit)
 	if final := h.Final(); final != nil && final.Block != commit.Block {
-		v.Fail(fmt.Errorf("two blocks are certified at height %d: over a third of the power is faulty", final.Height))
+		v.Fail(fmt.Errorf("two blocks are certified at height %d: over a third of the power is faulty, unless the operators have given one up; "+
+			"if they have, run `harbor validator abandon` for that height here too", final.Height))
 	}
 	v.AddBlock(h, block)
 	v.accept(h, commit)

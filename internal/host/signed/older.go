@@ -90,6 +90,10 @@ func (o olderRelease) importVotes(data disk.FS, isFirst bool) error {
 			return err
 		}
 	}
+	// A disk from before the upgrade looks the same however often it is started.
+	if err := signer.Doubt(o.record); err != nil {
+		return err
+	}
 	past, err := voted.Past(data)
 	if err != nil {
 		return err

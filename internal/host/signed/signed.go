@@ -40,7 +40,7 @@ type session interface {
 	Close() error
 }
 
-// Open gives config its Disk, Genesis and MadeHere, and opens the signer. The ledger's node must not be running.
+// Open gives config its Disk, Genesis, MadeHere and Boot, and opens the signer. The ledger's node must not be running.
 func (l Ledger) Open(config signer.Config) (*Signer, error) {
 	opened, err := l.open(config)
 	// Only the node can make the room for taking over an older release's votes.
@@ -55,7 +55,7 @@ func (l Ledger) open(config signer.Config) (*Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Disk, config.Genesis, config.MadeHere = folder, l.Genesis, madeIn(l.Home)
+	config.Disk, config.Genesis, config.MadeHere, config.Boot = folder, l.Genesis, madeIn(l.Home), presentBoot()
 	opened := &Signer{ledger: l, folder: folder}
 	if err = l.beginIfNew(config); err == nil {
 		err = olderRelease{l, folder}.handOver()
@@ -93,7 +93,7 @@ func Begin(h home.Home, id chain.LedgerID, key chain.PublicKey) error {
 
 // IsCopy reports whether ConfirmMove would change anything.
 func (l Ledger) IsCopy() bool {
-	return Inspect(l.Home, l.Genesis.Ledger).Copied || l.isOlderCopy()
+	return Inspect(l.Home, l.Genesis.Ledger).Copied || l.isOlderCopy() || signer.IsUnsure(Folder(l.Home, l.Genesis.Ledger), presentBoot())
 }
 
 // ConfirmMove is the function of that name, for a home that an older release may have run last.

@@ -55,3 +55,20 @@ func TestForgettingTheProviderMakesNoOlderConsumerLookNew(t *testing.T) {
 	require.True(t, recall(t, ledgerIn(t, h, 3, 1)).Memory.Lost)
 	require.False(t, recall(t, ledgerIn(t, h, 4, 2)).Memory.Lost)
 }
+
+func TestARecordFromAnotherBootIsUnsureUntilItsOperatorOrItsNodeSaysOtherwise(t *testing.T) {
+	h := home.Home(t.TempDir())
+	provider := ledgerIn(t, h, chain.ProviderID, 0)
+	require.NoError(t, Begin(h, chain.ProviderID, ownKey.Public()))
+	for _, reassure := range []func(){
+		func() { require.NoError(t, provider.ConfirmMove()) },
+		func() { askOnce(t, provider, &signer.Request{Recover: new(signer.Recover)}) },
+		func() { vote(t, provider, chain.KindPrepare, 1, chain.Hash{1}) },
+	} {
+		require.NoError(t, change(h, chain.ProviderID, signer.Doubt))
+		vote(t, provider, chain.KindSkip, 1, chain.Hash{})
+		require.True(t, recall(t, provider).Standing.Lost && provider.IsCopy())
+		reassure()
+		require.False(t, recall(t, provider).Standing.Lost || provider.IsCopy())
+	}
+}

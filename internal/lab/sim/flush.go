@@ -8,6 +8,9 @@ type watchedDisk struct {
 	user *process
 }
 
+func (d watchedDisk) Label() []byte              { return disk.LabelOf(d.FS) }
+func (d watchedDisk) SetLabel(label []byte) bool { return disk.SetLabel(d.FS, label) }
+
 type watchedFile struct {
 	disk.File
 	user *process

@@ -51,6 +51,8 @@ type node struct {
 	recoversAt uint64
 	// lostData means that its disk was wiped, damaged or rolled back at some time in the run.
 	lostData bool
+	// boot is empty in a run whose machines do not tell one boot from the next.
+	boot string
 	// apart, if set, is a disk for the signer's record alone. signer is that of the newest process.
 	apart  *memdisk.Disk
 	signer *signer.Signer

@@ -34,7 +34,7 @@ func (n *node) fileTime() time.Time {
 
 func (n *node) openSigner(folder disk.FS) (*signer.Signer, error) {
 	n.recordDisk().SetClock(n.fileTime)
-	return signer.Open(signer.Config{Disk: folder, Genesis: n.ledger.genesis, Keys: n.validator.keys, Now: n.fileTime})
+	return signer.Open(signer.Config{Disk: folder, Genesis: n.ledger.genesis, Keys: n.validator.keys, Now: n.fileTime, Boot: n.boot})
 }
 
 // knowsLoss reports whether the node's newest signer is under R4.

@@ -1,0 +1,60 @@
+package signer
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+
+	"harbor/internal/storage/disk"
+)
+
+// A disk that was rolled back whole looks sound, but its machine has booted since. So an empty file beside the record
+// names the last boot in which that was known to be the newest. After any other boot the signer is unsure (S7).
+const (
+	bootPrefix  = "boot-"
+	unknownBoot = "unknown"
+)
+
+func isOfAnotherBoot(boot string) func(name string) bool {
+	return func(name string) bool { return strings.HasPrefix(name, bootPrefix) && name != bootPrefix+boot }
+}
+
+// IsUnsure reports whether S7 applies to the record in a folder, which a signer may have open.
+func IsUnsure(folder, boot string) bool {
+	entries, _ := os.ReadDir(folder) // Without a folder the record is lost, which is more than unsure.
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return isOfAnotherBoot(boot)(entry.Name()) })
+}
+
+// Doubt makes S7 apply to a record of which nobody knows in which boot it was last written.
+func Doubt(folder disk.FS) error { return markBoot(folder, unknownBoot) }
+
+// markBoot replaces the marks of all other boots. Given none, it leaves the next signer to mark its own.
+func markBoot(folder disk.FS, boot string) error {
+	if boot != "" {
+		mark, err := folder.Open(bootPrefix + boot)
+		if err != nil {
+			return err
+		}
+		_ = mark.Close() // It is empty.
+	}
+	names, err := folder.List()
+	for _, name := range names {
+		if isOfAnotherBoot(boot)(name) {
+			err = errors.Join(err, folder.Remove(name))
+		}
+	}
+	return err
+}
+
+// checkBoot is S7.
+func (s *Signer) checkBoot(found *state) error {
+	names, err := s.config.Disk.List()
+	if found.isUnsure = slices.ContainsFunc(names, isOfAnotherBoot(s.config.Boot)); err == nil && !found.isUnsure {
+		s.noteSure()
+	}
+	return err
+}
+
+// noteSure may fail, since a full disk must not stop a vote. The next start tries again.
+func (s *Signer) noteSure() { _ = markBoot(s.config.Disk, s.config.Boot) }
