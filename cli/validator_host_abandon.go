@@ -10,7 +10,8 @@ import (
 )
 
 func (p *program) abandonCommand(group string, find recordFinder) *cobra.Command {
-	return &cobra.Command{
+	var force bool
+	command := &cobra.Command{
 		Use:   "abandon LEDGER HEIGHT [NAME]",
 		Short: "Stop waiting for a block that every node has lost",
 		Long: `Validators that have voted for a block accept no other at its height. If every node that held it has
@@ -18,7 +19,9 @@ lost its data, the ledger waits. Once validators with over two thirds of the pow
 command, they make another block there. They may run it at any time, and cannot be slashed for it.
 
 The lost block may have been final, so a client may hold a receipt that this undoes. First bring
-back every node that is down, and any backup that may hold the block.`,
+back every node that is down, and any backup that may hold the block.
+
+It refuses if another ledger has read the block, and says what --force would then cost.`,
 		Example: "  harbor " + group + " abandon payments 81207",
 		Args:    cobra.RangeArgs(2, 3),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -39,6 +42,11 @@ back every node that is down, and any backup that may hold the block.`,
 			if err := record.MayAbandon(height); err != nil {
 				return err
 			}
+			if !force {
+				if err := p.checkAbandon(command.Context(), h, ledgers[0], height); err != nil {
+					return err
+				}
+			}
 			abandon := func(l signed.Ledger) error { return l.Abandon(height) }
 			if err := h.change(command.Context(), ledgers[0], abandon); err != nil {
 				return err
@@ -46,4 +54,6 @@ back every node that is down, and any backup that may hold the block.`,
 			return p.Printf(map[string]any{"ledger": ledgers[0].Name, "height": height}, "This validator no longer waits for a lost block %d of %s.", height, ledgers[0].Name)
 		},
 	}
+	command.Flags().BoolVar(&force, "force", false, "give up a block that another ledger has acted on")
+	return command
 }

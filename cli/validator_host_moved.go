@@ -24,6 +24,8 @@ type records struct {
 	of    func(*chain.Genesis) (signed.Ledger, error)
 	// alone runs a change while no signer has the record open.
 	alone func(context.Context, signed.Ledger, func(signed.Ledger) error) error
+	// newest returns the height of the last block that the validator would go on from.
+	newest func(context.Context, *chain.Genesis) (uint64, error)
 }
 
 // A recordFinder takes the name of a devnet's validator, or none.
@@ -37,7 +39,7 @@ func (p *program) validatorsRecords(name string) (*records, error) {
 	if h.Signer != "" {
 		return nil, errors.New("this validator's records are with its remote signer; there, use `harbor signer moved` or `harbor signer abandon`")
 	}
-	return &records{h.Home, h.Ledgers, func(genesis *chain.Genesis) (signed.Ledger, error) { return h.Signed(h.Home, genesis), nil }, h.changeRecord}, nil
+	return &records{h.Home, h.Ledgers, func(genesis *chain.Genesis) (signed.Ledger, error) { return h.Signed(h.Home, genesis), nil }, h.changeRecord, h.newestBlock}, nil
 }
 
 func (p *program) signersRecords(name string) (*records, error) {
@@ -54,6 +56,9 @@ func (p *program) signersRecords(name string) (*records, error) {
 		alone: func(_ context.Context, record signed.Ledger, change func(signed.Ledger) error) error {
 			return change(record)
 		},
+		newest: func(ctx context.Context, genesis *chain.Genesis) (uint64, error) {
+			return p.newestServed(ctx, genesis), nil
+		},
 	}, nil
 }
 
@@ -67,6 +72,7 @@ func (r *records) change(ctx context.Context, genesis *chain.Genesis, change fun
 
 func (p *program) movedCommand(group string, find recordFinder) *cobra.Command {
 	var forget []string
+	var force bool
 	command := &cobra.Command{
 		Use:   "moved [NAME]",
 		Short: "Say that this home was copied from a stopped " + group + ", and is now the only one",
@@ -75,8 +81,12 @@ have answered it. If too few of them can, this command ends the wait. Run it onl
 the ` + group + ` before you copied its home, and the original has not run since and never will.
 After restoring a backup, wait instead: signing from an old record can fork a ledger.
 
+If most validators' machines restart while another validator stays down, they wait in the same way,
+since their disks may have been rolled back. Run this command if yours was not.
+
 --forget is the last resort for a ledger that cannot go on otherwise, because its record is lost
 or its newest blocks are gone everywhere. The validator then signs there as if it never had.
+It refuses if another ledger has read a block that this validator lacks.
 If only the block that is being voted on is gone, "harbor ` + group + ` abandon" is safer.
 
 Founders whose homes were made before release 0.4.0 each need "--forget provider" to start
@@ -97,6 +107,13 @@ their network. That is safe only if the network has never run.`,
 			if err != nil {
 				return err
 			}
+			for _, genesis := range ledgers {
+				if len(forget) > 0 && !force {
+					if err := p.checkForget(command.Context(), h, genesis); err != nil {
+						return err
+					}
+				}
+			}
 			names := []string{}
 			for _, genesis := range ledgers {
 				if err := h.change(command.Context(), genesis, change); err != nil {
@@ -112,6 +129,7 @@ their network. That is safe only if the network has never run.`,
 		},
 	}
 	command.Flags().StringArrayVar(&forget, "forget", nil, "forget what was signed on the ledger with this `name` or id, at the risk of a fork and a slash (repeatable)")
+	command.Flags().BoolVar(&force, "force", false, "with --forget, give up blocks that another ledger has acted on")
 	return command
 }
 
@@ -139,6 +157,18 @@ func (r *records) namedLedgers(names []string) (chosen []*chain.Genesis, _ error
 		chosen = append(chosen, known[i])
 	}
 	return chosen, nil
+}
+
+// newestBlock asks a ledger's node, or reads its log if that is not running.
+func (h *host) newestBlock(ctx context.Context, genesis *chain.Genesis) (uint64, error) {
+	if status, err := h.control().Status(ctx); err == nil {
+		for _, node := range status.Nodes {
+			if node.LedgerID == genesis.Ledger && node.Report != nil {
+				return node.Report.Height, nil
+			}
+		}
+	}
+	return h.Signed(h.Home, genesis).NewestBlock()
 }
 
 // changeRecord holds a node that is running meanwhile, since its signer has the record to itself.

@@ -90,6 +90,22 @@ func TestAMovedHomeThatNobodyCanVouchForWaitsForItsOperator(t *testing.T) {
 	north.run(pay)
 }
 
+func TestBlocksThatAnotherLedgerHasReadAreGivenUpOnlyByForce(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --detach")
+	s.run("harbor transfer send --ledger quill --to-ledger provider --from alice --to bob --amount 5 --wait")
+	v0 := devnet.ValidatorHome(s.home, "v0")
+
+	s.run("harbor validator hold --ledger quill")
+	s.sh(fmt.Sprintf("mv %q kept", v0.Path("data", "1-quill")))
+	s.refused("harbor validator moved --forget quill", "provider has already read further")
+	s.sh(fmt.Sprintf("rm -rf %[1]q; mv kept %[1]q", v0.Path("data", "1-quill")))
+	s.run("harbor validator hold --ledger provider")
+	abandon := fmt.Sprint("harbor validator abandon provider ", signed.Inspect(v0, chain.ProviderID).Position.Height)
+	s.refused(abandon, "quill cannot be asked")
+	s.run(abandon + " --force")
+}
+
 func TestTwoHomesThatAreRestoredInPlaceDoNotOutvoteASavedBlock(t *testing.T) {
 	hosts := found(t, "north", "south", "east", "west")
 	north, south, east, west := hosts[0], hosts[1], hosts[2], hosts[3]

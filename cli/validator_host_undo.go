@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"harbor/chain"
+)
+
+// A readers says how far other ledgers have read one, by their names. Those in unknown could not be asked.
+type readers struct {
+	heights map[string]uint64
+	unknown []string
+}
+
+// readersOf comes before a command gives up blocks, since another ledger may have acted on them.
+func (p *program) readersOf(ctx context.Context, r *records, genesis *chain.Genesis) (readers, error) {
+	known, err := r.known()
+	if err != nil {
+		return readers{}, err
+	}
+	// Only the newest ledger in a slot can be running.
+	others := map[uint8]*chain.Genesis{}
+	for _, other := range known {
+		if (other.Ledger == chain.ProviderID) != (genesis.Ledger == chain.ProviderID) {
+			others[other.Slot] = other
+		}
+	}
+	found := readers{heights: map[string]uint64{}}
+	for _, slot := range slices.Sorted(maps.Keys(others)) {
+		if height, err := p.heightReadBy(ctx, others[slot], genesis.Ledger); err != nil {
+			found.unknown = append(found.unknown, others[slot].Name)
+		} else {
+			found.heights[others[slot].Name] = height
+		}
+	}
+	return found, ctx.Err()
+}
+
+func (p *program) heightReadBy(ctx context.Context, reader *chain.Genesis, read chain.LedgerID) (height uint64, _ error) {
+	c, err := p.Connect()
+	if err != nil {
+		return 0, err
+	}
+	if reader.Ledger == chain.ProviderID {
+		record, err := c.Record(ctx, read)
+		return record.ReportedHeight, err
+	}
+	// Nothing can be proven while the provider waits. A node that overstates only makes the command refuse.
+	answers, _ := c.Open(reader.Name, reader.Ledger, reader.Slot).Survey(ctx)
+	if len(answers) == 0 {
+		return 0, errors.New("no node answers")
+	}
+	for _, status := range answers {
+		height = max(height, status.ProviderHeight)
+	}
+	return height, nil
+}
+
+// newestServed is the height of the newest block that any node can prove, or 0.
+func (p *program) newestServed(ctx context.Context, genesis *chain.Genesis) uint64 {
+	c, err := p.Connect()
+	if err != nil {
+		return 0
+	}
+	newest, err := c.Open(genesis.Name, genesis.Ledger, genesis.Slot).Newest(ctx)
+	if err != nil {
+		return 0
+	}
+	return newest.Header.Height
+}
+
+// beyond names those who have read a later block than the last one that is kept.
+func (r readers) beyond(kept uint64) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.heights)), func(name string) bool { return r.heights[name] <= kept })
+}
+
+// checkUnread refuses to give up the blocks after kept if another ledger has read one, and says what that would cost.
+func (r readers) checkUnread(genesis *chain.Genesis, kept uint64) error {
+	ahead := r.beyond(kept)
+	if len(ahead) == 0 {
+		return nil
+	}
+	price := "funds that those blocks sent to another ledger would exist twice, and funds that they received would be gone"
+	if genesis.Ledger == chain.ProviderID {
+		price += "; a consumer that has applied a change of stake from them would halt for good, and have to be retired and taken over"
+	}
+	return fmt.Errorf("this would give up the blocks of %s after %d, and %s has already read further: %s. Look again for a node or backup that holds them, or pass --force to accept that loss",
+		genesis.Name, kept, strings.Join(ahead, " and "), price)
+}
+
+func (r readers) doubt(genesis *chain.Genesis) string {
+	return fmt.Sprintf("%s cannot be asked, and may have acted on blocks of %s that this gives up", strings.Join(r.unknown, " and "), genesis.Name)
+}
+
+// checkAbandon lets a validator give up a block that nobody has read, or that the ledger has already replaced.
+func (p *program) checkAbandon(ctx context.Context, r *records, genesis *chain.Genesis, height uint64) error {
+	read, err := p.readersOf(ctx, r, genesis)
+	if err != nil || len(read.unknown)+len(read.beyond(height-1)) == 0 {
+		return err
+	}
+	kept := max(height-1, p.newestServed(ctx, genesis))
+	if err := read.checkUnread(genesis, kept); err != nil || kept >= height {
+		return err
+	}
+	return fmt.Errorf("%s; bring its nodes back, or pass --force", read.doubt(genesis))
+}
+
+// checkForget only warns of a ledger that cannot be asked, since that may be waiting for the same command.
+func (p *program) checkForget(ctx context.Context, r *records, genesis *chain.Genesis) error {
+	read, err := p.readersOf(ctx, r, genesis)
+	if len(read.unknown) > 0 {
+		p.Progress("Note that %s.", read.doubt(genesis))
+	}
+	if err != nil || len(read.beyond(0)) == 0 {
+		return err
+	}
+	kept, err := r.newest(ctx, genesis)
+	if err != nil {
+		return fmt.Errorf("the newest block of %s here cannot be told (%w); try again, or pass --force", genesis.Name, err)
+	}
+	return read.checkUnread(genesis, kept)
+}
