@@ -93,6 +93,14 @@ func (r *Run) Confirm(c *Context, count uint64) {
 	})
 }
 
+// SkipTransfers raises the port's counts to those that the provider has read in blocks that were given up.
+func (r *Run) SkipTransfers(c *Context, sent, received uint64) {
+	r.Confirm(c, sent)
+	c.changePort(func(_ *Context, port *Port) {
+		port.Sent, port.Confirmed, port.Received = max(port.Sent, sent), max(port.Confirmed, sent), max(port.Received, received)
+	})
+}
+
 // ArrivalWork is the budget of an application's OnArrival or OnReturn.
 const ArrivalWork = 1_000
 

@@ -78,6 +78,11 @@ func (b *Block) Receive(t chain.Transfer, refusal error) (taken bool) {
 // Confirm forgets the first count transfers that the ledger sent, which the provider has taken.
 func (b *Block) Confirm(count uint64) { b.execution.run.Confirm(b.Context, count) }
 
+// SkipTransfers raises the ledger's counts to those of blocks that were given up.
+func (b *Block) SkipTransfers(sent, received uint64) {
+	b.execution.run.SkipTransfers(b.Context, sent, received)
+}
+
 // Proclaim sends an issuer's decrees that are due.
 func (b *Block) Proclaim() { b.execution.run.Proclaim(b.Context) }
 

@@ -48,6 +48,8 @@ type Batch struct {
 	Supply uint64
 	// Sent and Received count all that the sender has for the receiver, and has taken from it.
 	Sent, Received uint64
+	// Confirmed counts those that the sender has dropped, since it saw the receiver take them.
+	Confirmed uint64
 	// Rules is the sender's version, if the provider awaits a proof of it.
 	Rules uint32
 	// Transfers follow those that the receiver has taken.
@@ -59,10 +61,10 @@ func readCounts(v *app.View, to chain.LedgerID, fromQueue bool) *Batch {
 	if fromQueue {
 		currency := ledgers.CurrencyOf(v, to)
 		l, _ := links.Get(v, currency)
-		return &Batch{Currency: currency, Sent: l.Sent, Received: l.Received}
+		return &Batch{Currency: currency, Sent: l.Sent, Received: l.Received, Confirmed: l.Confirmed}
 	}
 	port := v.Port()
-	return &Batch{Currency: port.Currency, Supply: v.Supply(), Sent: port.Sent, Received: port.Received}
+	return &Batch{Currency: port.Currency, Supply: v.Supply(), Sent: port.Sent, Received: port.Received, Confirmed: port.Confirmed}
 }
 
 func (b *Batch) readTransfers(v *app.View, after uint64, fromQueue bool, room limit) {
@@ -183,6 +185,7 @@ var (
 
 // Accept takes a verified batch from the provider into a block. All of a block's batches start at the same transfer.
 func Accept(b *ledger.Block, batch *Batch) {
+	rejoinProvider(b, batch)
 	before := b.Port().Confirmed
 	b.Confirm(paced(b, batch.Received))
 	b.Freed += int(b.Port().Confirmed - before)

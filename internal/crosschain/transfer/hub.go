@@ -51,6 +51,7 @@ func IsNews(v *app.View, batch *Batch) bool {
 func Route(c *app.Context, batch *Batch) {
 	noteProof(c, batch.Currency)
 	noteRules(c, batch)
+	rejoinConsumer(c, batch)
 	if !IsNews(&c.View, batch) {
 		return
 	}

@@ -201,6 +201,12 @@ func (l *Ledger) Restart() {
 	l.machine = l.restarted(l.machine)
 }
 
+// Mark returns what gives up every block that the ledger makes from now on, as its operators can.
+func (l *Ledger) Mark() (abandon func()) {
+	machine, blocks := l.restarted(l.machine), slices.Clone(l.Blocks)
+	return func() { l.machine, l.Blocks, l.sent, l.deliveries = machine, blocks, nil, nil }
+}
+
 func (l *Ledger) restarted(machine *ledger.Machine) *ledger.Machine {
 	var err error
 	if header := machine.Head().Header; header == nil {

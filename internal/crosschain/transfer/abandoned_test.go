@@ -1,0 +1,73 @@
+package transfer_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/crosschain/transfer"
+	"harbor/internal/knownbug"
+	"harbor/internal/ledger/ledgertest"
+)
+
+func (w *world) steps(count int) {
+	for range count {
+		w.Step()
+	}
+}
+
+// abandonNext has a ledger make one block, which the others read before it is given up.
+func (w *world) abandonNext(l *ledgertest.Ledger) {
+	abandon := l.Mark()
+	l.Stopped = false
+	w.Step()
+	l.Stopped = true
+	w.steps(3)
+	abandon()
+	l.Stopped = false
+}
+
+func TestTransfersGoOnAfterABlockThatWasReadIsAbandoned(t *testing.T) {
+	for name, c := range map[string]struct{ toProvider, senderAbandons bool }{
+		"a consumer's departure":   {true, true},
+		"a consumer's arrival":     {false, false},
+		"the provider's departure": {false, true},
+		"the provider's arrival":   {true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, chain.GuardedRules)
+			from, to := w.Provider, w.quill
+			if c.toProvider {
+				from, to = to, from
+			}
+			if from.Send("alice", remit(to, from.ID(), 500, "")); c.senderAbandons {
+				w.abandonNext(from)
+			} else {
+				to.Stopped = true
+				w.steps(2)
+				w.abandonNext(to)
+			}
+			w.steps(3)
+
+			before := holds(to, "bob", from.ID())
+			later := w.send(from, "alice", remit(to, from.ID(), 7, ""))
+			w.steps(5)
+			require.Equal(t, before+7, holds(to, "bob", from.ID()))
+			require.Equal(t, transfer.Delivered, w.locate(later).Status)
+		})
+	}
+}
+
+func TestATransferThatPrecedesTheFirstPacketAfterAnAbandonedBlockIsPaid(t *testing.T) {
+	w := newWorld(t, chain.GuardedRules)
+	w.quill.Send("alice", remit(w.Provider, w.quill.ID(), 500, ""))
+	w.abandonNext(w.quill)
+	w.quill.Cut = true
+	w.send(w.quill, "alice", remit(w.Provider, w.quill.ID(), 7, ""))
+	w.quill.Cut = false
+	w.steps(5)
+	knownbug.Expect(t, "abandon-loses-later-transfer", func(t require.TestingT) {
+		require.EqualValues(t, 507, holds(w.Provider, "bob", w.quill.ID()))
+	})
+}
