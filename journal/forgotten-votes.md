@@ -60,7 +60,7 @@ Take validators A, B, C and D. D stops at height 10, and then B and C stop. Two 
 
 Reading a disk need not change it. So B, C and D have the same disks in both stories, and get the same messages, and any program does the same in both.
 In the first only one validator of four has failed, so they must go on, and make a block 11. In the second that is a fork, as a run on real processes confirmed.
-A rule that waits there would stop a ledger whenever two validators restart while one is down.
+A rule that waits there would stop a ledger whenever two validators restart while one is down. [Rule R10](rebooted-validators.md) later took that price for machines that have rebooted.
 
 So R9 needs a witness: a validator that is up must hold a block whose certificate has the forgotten vote. A certificate may leave out a third of the power, so one block need not be enough.
 Only a signer that is in one place, and is not copied, has no such limit.

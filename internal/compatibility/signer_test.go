@@ -130,6 +130,13 @@ func TestAKeptHomeBringsItsVotesLockAndClosingToTheSigner(t *testing.T) {
 	})
 }
 
+func TestVotesOfAnOlderReleaseVouchForNobody(t *testing.T) {
+	eachKeptNode(t, func(t *testing.T, n keptNode) {
+		require.False(t, n.start().Lost)
+		require.True(t, n.ledger().IsCopy())
+	})
+}
+
 func TestAnOlderReleasesPromiseToSignNoMoreIsKeptBothWays(t *testing.T) {
 	eachKeptNode(t, func(t *testing.T, n keptNode) {
 		require.NoError(t, os.RemoveAll(n.path("closings")))
