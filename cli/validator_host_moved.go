@@ -56,9 +56,7 @@ func (p *program) signersRecords(name string) (*records, error) {
 		alone: func(_ context.Context, record signed.Ledger, change func(signed.Ledger) error) error {
 			return change(record)
 		},
-		newest: func(ctx context.Context, genesis *chain.Genesis) (uint64, error) {
-			return p.newestServed(ctx, genesis), nil
-		},
+		newest: p.newestServed,
 	}, nil
 }
 

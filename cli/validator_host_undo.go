@@ -11,7 +11,7 @@ import (
 	"harbor/chain"
 )
 
-// A readers says how far other ledgers have read one, by their names. Those in unknown could not be asked.
+// readers say how far other ledgers have read one, by their names. Those in unknown could not be asked.
 type readers struct {
 	heights map[string]uint64
 	unknown []string
@@ -61,17 +61,17 @@ func (p *program) heightReadBy(ctx context.Context, reader *chain.Genesis, read 
 	return height, nil
 }
 
-// newestServed is the height of the newest block that any node can prove, or 0.
-func (p *program) newestServed(ctx context.Context, genesis *chain.Genesis) uint64 {
+// newestServed is the height of the newest block that any node can prove.
+func (p *program) newestServed(ctx context.Context, genesis *chain.Genesis) (uint64, error) {
 	c, err := p.Connect()
 	if err != nil {
-		return 0
+		return 0, err
 	}
 	newest, err := c.Open(genesis.Name, genesis.Ledger, genesis.Slot).Newest(ctx)
 	if err != nil {
-		return 0
+		return 0, err
 	}
-	return newest.Header.Height
+	return newest.Header.Height, nil
 }
 
 // beyond names those who have read a later block than the last one that is kept.
@@ -104,7 +104,8 @@ func (p *program) checkAbandon(ctx context.Context, r *records, genesis *chain.G
 	if err != nil || len(read.unknown)+len(read.beyond(height-1)) == 0 {
 		return err
 	}
-	kept := max(height-1, p.newestServed(ctx, genesis))
+	served, _ := p.newestServed(ctx, genesis) // A ledger that waits may prove no block.
+	kept := max(height-1, served)
 	if err := read.checkUnread(genesis, kept); err != nil || kept >= height {
 		return err
 	}

@@ -93,14 +93,17 @@ func TestAMovedHomeThatNobodyCanVouchForWaitsForItsOperator(t *testing.T) {
 func TestBlocksThatAnotherLedgerHasReadAreGivenUpOnlyByForce(t *testing.T) {
 	s := devnetShell(t)
 	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --detach")
-	s.run("harbor transfer send --ledger quill --to-ledger provider --from alice --to bob --amount 5 --wait")
 	v0 := devnet.ValidatorHome(s.home, "v0")
-
-	s.run("harbor validator hold --ledger quill")
-	s.sh(fmt.Sprintf("mv %q kept", v0.Path("data", "1-quill")))
-	s.refused("harbor validator moved --forget quill", "provider has already read further")
-	s.sh(fmt.Sprintf("rm -rf %[1]q; mv kept %[1]q", v0.Path("data", "1-quill")))
-	s.run("harbor validator hold --ledger provider")
+	for _, c := range []struct{ ledger, folder, reader string }{{"provider", "0-provider", "quill"}, {"quill", "1-quill", "provider"}} {
+		s.run(fmt.Sprintf("harbor transfer send --ledger %s --to-ledger %s --from alice --to bob --amount 5 --wait", c.ledger, c.reader))
+		s.run("harbor validator hold --ledger " + c.ledger)
+		s.sh(fmt.Sprintf("mv %q kept", v0.Path("data", c.folder)))
+		s.refused("harbor validator moved --forget "+c.ledger, c.reader+" has already read further")
+		s.sh(fmt.Sprintf("rm -rf %[1]q; mv kept %[1]q", v0.Path("data", c.folder)))
+		s.run("harbor validator release")
+		s.awaitWork("v0")
+	}
+	s.run("harbor validator hold")
 	abandon := fmt.Sprint("harbor validator abandon provider ", signed.Inspect(v0, chain.ProviderID).Position.Height)
 	s.refused(abandon, "quill cannot be asked")
 	s.run(abandon + " --force")
