@@ -136,6 +136,23 @@ func (s *Settings) CheckMargins(before *Settings) error {
 	return nil
 }
 
+// CheckSlack refuses settings that leave no time to recover from an ordinary fault, and all that CheckMargins does.
+// It is for the commands that choose settings. Blocks do not run it.
+func (s *Settings) CheckSlack(before *Settings) error {
+	if err := s.CheckMargins(before); err != nil {
+		return err
+	}
+	// Links and relays take their time after an outage, however short the blocks are.
+	if least := s.ShortestRetireAfter() + Minute; s.RetireAfter < least && s.RetireAfter != before.RetireAfter {
+		return fmt.Errorf("setting retire_after must be at least %v, or consumers have no time to resume after an outage of the provider", least)
+	}
+	if least := max(5*s.BlockInterval, min(s.UnbondingPeriod/20, Hour)); s.TrustFor() < least && (*before == Settings{} || s.TrustFor() < before.TrustFor() || s.BlockInterval > before.BlockInterval) {
+		return fmt.Errorf("with these settings a node must stop if it falls %v behind, and that must be at least %v; "+
+			"shorten trust_period, or lengthen unbonding_period", s.TrustFor(), least)
+	}
+	return nil
+}
+
 // Terms are the rules of one ledger alone.
 type Terms struct {
 	Application string `json:"application" max:"32"`

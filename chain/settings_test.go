@@ -21,3 +21,24 @@ func TestEveryFractionComesBackFromItsText(t *testing.T) {
 		require.Equal(t, want, got)
 	})
 }
+
+func TestCommandsRefuseSettingsThatLeaveNoTimeToRecover(t *testing.T) {
+	before := DefaultSettings()
+	before.MaturityPeriod = Second
+	for change, complaint := range map[[2]string]string{
+		{"trust_period", "21d"}: "must stop if it falls 1s behind", {"trust_period", "20d"}: "",
+		{"retire_after", "11s"}: "no time to resume", {"retire_after", "2m"}: "",
+	} {
+		after := before
+		require.NoError(t, after.Set(change[0], change[1]))
+		require.NoError(t, after.CheckMargins(&before), "blocks with such a vote must replay")
+		require.NoError(t, after.CheckSlack(&after), "a network that has them can vote on others")
+		for _, earlier := range []*Settings{&before, {}} {
+			if err := after.CheckSlack(earlier); complaint == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, complaint)
+			}
+		}
+	}
+}

@@ -84,7 +84,7 @@ func (p *program) initNetwork(records []string, flags foundingFlags) error {
 	if err := console.ChangeSettings(&founding.Settings, flags.changes); err != nil {
 		return err
 	}
-	err := founding.Settings.CheckMargins(new(chain.Settings))
+	err := founding.Settings.CheckSlack(new(chain.Settings))
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ func (p *program) settingsVoteCommand() *cobra.Command {
 	}
 	// Other votes can make a motion unsound, and a vote for it must still be free to be withdrawn.
 	check := func(context.Context, string) error {
-		if err := cmp.Or(proposed.Check(), proposed.CheckMargins(&present)); err != nil {
+		if err := cmp.Or(proposed.Check(), proposed.CheckSlack(&present)); err != nil {
 			return fmt.Errorf("%w; see `harbor settings show`", err)
 		}
 		return nil

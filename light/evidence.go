@@ -20,14 +20,21 @@ type Charge struct {
 	Height         uint64
 	ProviderHeight uint64
 
-	domain                 chain.Domain
-	evidence               *chain.Evidence
+	domain   chain.Domain
+	evidence *chain.Evidence
+	// anchorSigners is nil if no certificate needs checking.
 	signers, anchorSigners *chain.Set
 }
 
 // ReadEvidence makes every check of evidence that costs no signature. Domain is the ledger of the
 // offence, and launch the ProviderHeight of its genesis.
 func ReadEvidence(domain chain.Domain, launch uint64, evidence *chain.Evidence, setAt SetAt) (*Charge, error) {
+	return ReadEvidenceAfter(chain.Hash{}, domain, launch, evidence, setAt)
+}
+
+// ReadEvidenceAfter is ReadEvidence for a caller that knows one block of the ledger to be final. That block
+// fixes the set of the next height even if its own signers are too old.
+func ReadEvidenceAfter(final chain.Hash, domain chain.Domain, launch uint64, evidence *chain.Evidence, setAt SetAt) (*Charge, error) {
 	if evidence.Ledger != domain.Ledger {
 		return nil, fmt.Errorf("the evidence is about ledger %d, not %d", evidence.Ledger, domain.Ledger)
 	}
@@ -35,7 +42,7 @@ func ReadEvidence(domain chain.Domain, launch uint64, evidence *chain.Evidence, 
 		return nil, errors.New("the votes are not one validator's, of one kind, height and round, for different blocks")
 	}
 	c := &Charge{Height: evidence.First.Height, domain: domain, evidence: evidence}
-	if err := c.findSets(launch, setAt); err != nil {
+	if err := c.findSets(final, launch, setAt); err != nil {
 		return nil, err
 	}
 	if int(evidence.First.Signer) >= c.signers.Len() {
@@ -45,7 +52,7 @@ func ReadEvidence(domain chain.Domain, launch uint64, evidence *chain.Evidence, 
 	return c, nil
 }
 
-func (c *Charge) findSets(launch uint64, setAt SetAt) (err error) {
+func (c *Charge) findSets(final chain.Hash, launch uint64, setAt SetAt) (err error) {
 	if c.evidence.Anchor == nil {
 		if c.Height != 1 {
 			return fmt.Errorf("the evidence needs the certified header of height %d or %d", c.Height-1, c.Height)
@@ -68,7 +75,10 @@ func (c *Charge) findSets(launch uint64, setAt SetAt) (err error) {
 		return errors.New("the evidence's header names stake from before its ledger's launch, or goes back in time")
 	}
 	if c.anchorSigners, err = setAt(anchor.ProviderHeight); err != nil {
-		return err
+		if c.ProviderHeight == anchor.ProviderHeight || anchor.Hash() != final {
+			return err
+		}
+		c.anchorSigners = nil
 	}
 	if c.signers = c.anchorSigners; c.ProviderHeight != anchor.ProviderHeight {
 		if c.signers, err = setAt(c.ProviderHeight); err != nil {
@@ -95,7 +105,7 @@ func (c *Charge) VerifyUnder(rules uint32) error {
 		}
 		err = c.verifyVotes(c.evidence.First.DomainOn(c.domain, parent))
 	}
-	if err != nil || c.evidence.Anchor == nil {
+	if err != nil || c.anchorSigners == nil {
 		return err
 	}
 	if err := c.evidence.Anchor.Verify(c.domain, c.anchorSigners); err != nil {

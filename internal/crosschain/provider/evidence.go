@@ -67,7 +67,11 @@ func (q *inquiry) doubleSign(evidence *chain.Evidence) error {
 	if err != nil {
 		return err
 	}
-	charge, err := light.ReadEvidence(q.domain(scene), scene.Launched.Height, evidence, q.setAfter)
+	var final chain.Hash
+	if q.c.Rules >= chain.GuardedRules {
+		final = ledgers.TipOf(q.c, scene.ID).Hash
+	}
+	charge, err := light.ReadEvidenceAfter(final, q.domain(scene), scene.Launched.Height, evidence, q.setAfter)
 	if err != nil {
 		return err
 	}

@@ -46,10 +46,10 @@ func TestTheHorizonWaitsForAnExcusedProofThatHasYetToJoin(t *testing.T) {
 		}
 		settle()
 		require.EqualValues(t, 1, proven())
-		require.LessOrEqual(t, penalty.HorizonLimit(c), uint64(2))
+		require.LessOrEqual(t, penalty.HorizonLimit(&c.View), uint64(2))
 		settle()
 		require.EqualValues(t, 2, proven())
-		require.EqualValues(t, 2, penalty.HorizonLimit(c))
+		require.EqualValues(t, 2, penalty.HorizonLimit(&c.View))
 	})
 }
 

@@ -90,6 +90,7 @@ func (*role) End(b *ledger.Block) ledger.Outcome {
 
 func end(b *ledger.Block) (next *chain.Set, err error) {
 	c, signers := b.Context, b.Previous.NextSigners
+	penalty.Resume(c, &b.Previous.Settings)
 	if err := penalty.Settle(c); err != nil {
 		return nil, err
 	}

@@ -79,3 +79,25 @@ func TestEvidenceThatTheHorizonHasPassedIsNotOffered(t *testing.T) {
 		require.Equal(t, []int{calls, deliveries}, []int{laterCalls, laterDeliveries})
 	})
 }
+
+func TestEvidenceAfterAHandOverThatNoBlockFollowsOutlivesItsAnchor(t *testing.T) {
+	withRig(t, relay.Eager, func(t *testing.T, r *rig) {
+		r.serve()
+		quill := r.quill.ledger
+		r.quill.change(func() {
+			offence := r.offendAfterHalt()
+			quill.Stopped, quill.Cut = true, false
+			r.network.Pass(provider.Motion{Retire: new(quill.ID())})
+			r.passHorizon(offence.Evidence.Anchor.Header.ProviderHeight)
+			r.quill.evidence = []*chain.Evidence{offence.Evidence}
+
+			// Paid signers could certify any other header.
+			other, anchor := *offence.Evidence, *offence.Evidence.Anchor
+			other.Anchor, anchor.Header.Time = &anchor, anchor.Header.Time+1
+			require.ErrorIs(t, r.network.Provider.Try(&chain.Delivery{Evidence: &other}), history.ErrTooOld)
+		})
+		r.serve(r.quill)
+		r.steps(2)
+		require.True(t, r.banned("v2"))
+	})
+}

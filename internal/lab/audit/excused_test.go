@@ -151,3 +151,30 @@ func TestAnExcusedOutageOfTheProvidersOwnMayJoinALaterPenalty(t *testing.T) {
 	_, err := r.audit()
 	require.NoError(t, err)
 }
+
+// Alice backs one double-sign and the outage, and bob the double-sign that brings the ban. One packet brings both of hers.
+func TestDowntimeIsWeighedAgainstTheSumOfThePeaksThatASweepHasYetToFind(t *testing.T) {
+	for inOutage, penalties := range map[uint64]int{8000: 1, 15_000: 2} {
+		r := foundWithCloseSlashes(t, chain.NewestRules)
+		n, quill := r.net, r.net.Consumer("quill")
+		n.Do("bob", delegate("v1", 5000))
+		n.Run(3 * chain.Second)
+		ofBob := quill.DoubleSign("v1", quill.Head().Height)
+		n.Do("bob", undelegate("v1", 5000))
+		n.Do("alice", delegate("v1", 5000))
+		n.Run(3 * chain.Second)
+		ofAlice := quill.DoubleSign("v1", quill.Head().Height)
+		n.Do("alice", delegate("v1", inOutage-5000))
+		n.Run(3 * chain.Second)
+		quill.Cut, quill.Absent = true, []string{"v1"}
+		quill.Offer(ofAlice)
+		n.Provider.Offer(ofBob)
+		n.Run(15 * chain.Second)
+		quill.Cut = false
+		n.Run(30 * chain.Second)
+		r.take(t)
+		require.Len(t, r.claims, penalties)
+		_, err := r.audit()
+		require.NoError(t, err)
+	}
+}

@@ -56,6 +56,9 @@ type standing struct {
 	answered map[string]*Penalty
 	// excused are the heights of downtime that a ban has excused, under version 4 of the rules.
 	excused []uint64
+	// adjourned are those of them that came while the ban's slash awaited a sweep, and resumesAt the block after that.
+	adjourned []uint64
+	resumesAt uint64
 	// served are the terms that an unjailing has ended under version 4 of the rules.
 	served []term
 	// awaitsSeat holds from an unjailing to the next seat, and returns are the blocks that gave such seats under version 4.

@@ -1,6 +1,8 @@
 package stakemodel
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"harbor/chain"
@@ -52,6 +54,10 @@ func (m *Model) holds(p *Penalty, height uint64) bool {
 	if len(needed) > 0 && p.unrecorded != nil {
 		needed = append(needed, *p.unrecorded)
 	}
+	if adjourned := m.standings[p.Validator].adjourned; len(adjourned) > 0 {
+		at, _ := m.heaviestOf(p, adjourned)
+		needed = append(needed, at)
+	}
 	return len(needed) > 0 && slices.Min(needed) < height
 }
 
@@ -73,7 +79,12 @@ func (m *Model) Convict(validator, offence string, providerHeight uint64) (chang
 		}
 		return changed
 	case offence == provider.OffenceDowntime && s.banned:
-		if m.rules < chain.AssetRules || m.settings.DowntimeSlash.Of(stake) <= m.slashSoFar(s.answered[provider.OffenceDoubleSign]) {
+		ban := s.answered[provider.OffenceDoubleSign]
+		isAdjourned := m.rules >= chain.GuardedRules && ban.docket != nil && len(ban.proven) > 1 && len(ban.sweeps) > 0
+		if isAdjourned {
+			s.adjourned, s.resumesAt = append(s.adjourned, providerHeight), cmp.Or(s.resumesAt, ban.sweeps[len(ban.sweeps)-1].block+1)
+		}
+		if isAdjourned || m.rules < chain.AssetRules || m.settings.DowntimeSlash.Of(stake) <= m.slashSoFar(ban) {
 			s.excused = slices.DeleteFunc(s.excused, func(height uint64) bool { return height < m.cutoff })
 			if m.rules >= chain.StrictRules && !slices.Contains(s.excused, providerHeight) {
 				s.excused = append(s.excused, providerHeight)
@@ -81,6 +92,27 @@ func (m *Model) Convict(validator, offence string, providerHeight uint64) (chang
 			return false
 		}
 	}
+	m.sentence(validator, offence, providerHeight)
+	return true
+}
+
+// resume weighs the downtime that has waited for a sweep.
+func (m *Model) resume() {
+	for _, validator := range slices.Sorted(maps.Keys(m.standings)) {
+		s := m.standings[validator]
+		if s.resumesAt != m.height() {
+			continue
+		}
+		ban := s.answered[provider.OffenceDoubleSign]
+		at, stake := m.heaviestOf(ban, s.adjourned)
+		if s.adjourned, s.resumesAt = nil, 0; s.answered[provider.OffenceDowntime] == nil && m.settings.DowntimeSlash.Of(stake) > m.slashSoFar(ban) {
+			m.sentence(validator, provider.OffenceDowntime, at)
+		}
+	}
+}
+
+func (m *Model) sentence(validator, offence string, providerHeight uint64) {
+	s, stake := m.standings[validator], stakeOf(m.past[providerHeight].bonded, validator)
 	fraction, jails := m.settings.DoubleSignSlash, false
 	if offence == provider.OffenceDowntime {
 		fraction, jails = m.settings.DowntimeSlash, m.settings.DowntimeOutcome == chain.OutcomeJail
@@ -105,7 +137,6 @@ func (m *Model) Convict(validator, offence string, providerHeight uint64) (chang
 		}
 		s.excused = nil
 	}
-	return true
 }
 
 // slashSoFar is what a report of downtime must exceed. From version 4 of the rules, a height counts before its sweep.

@@ -16,6 +16,7 @@ import (
 // What each holder loses is fixed, and so are the places that may pay it, but not the split among them:
 // the model checks the provider's split and then adopts it.
 func (m *Model) Settle(events []chain.Event) error {
+	m.resume()
 	var due []*Penalty
 	settle := m.slash
 	for _, p := range m.penalties {

@@ -10,7 +10,7 @@ import (
 	"harbor/internal/ledger"
 )
 
-// ErrExcused is for downtime whose slash would be no larger than that of the offender's ban.
+// ErrExcused is for downtime whose slash would be no larger than that of the offender's ban, or may yet prove to be.
 var ErrExcused = fmt.Errorf("%w: the validator is banned", ledger.ErrRedundant)
 
 // joinedPerBlock bounds the excused proofs that all penalties together take in one block.
@@ -38,6 +38,7 @@ var (
 
 // Excuse keeps a genuine proof that Weigh has refused with ErrExcused.
 func Excuse(c *app.Context, v *validators.Record, proof *Proof) {
+	adjourn(c, v, proof)
 	if key := (excuse{v.Name, proof.ProviderHeight}); c.Rules >= chain.StrictRules && !excused.Has(c, key) {
 		excused.Set(c, key, *proof)
 		excuseAges.Set(c, excuseAge{key.Height, key.Validator}, struct{}{})

@@ -137,7 +137,7 @@ func answered(v *validators.Record, offence string) *uint64 {
 func Weigh(c *app.View, v *validators.Record, proof *Proof, settings *chain.Settings) error {
 	number := *answered(v, proof.Offence)
 	if number == 0 {
-		if proof.Offence == Downtime && v.Banned && !outweighsBan(c, v, settings.DowntimeSlash.Of(proof.Stake)) {
+		if proof.Offence == Downtime && v.Banned && (awaitedSweep(c, v) > 0 || !outweighsBan(c, v, settings.DowntimeSlash.Of(proof.Stake))) {
 			return ErrExcused
 		}
 		return nil

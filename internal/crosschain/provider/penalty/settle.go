@@ -118,7 +118,7 @@ func (r *Record) collect(c *app.Context, budget *int) (err error) {
 
 // HorizonLimit returns the lowest provider height that a penalty has yet to charge, which
 // the horizon must not pass. With none, it is the largest height.
-func HorizonLimit(s app.State) uint64 {
+func HorizonLimit(s *app.View) uint64 {
 	limit := uint64(math.MaxUint64)
 	for number := range unsettled.All(s) {
 		if d, found := dockets.Get(s, number); found {
@@ -133,6 +133,12 @@ func HorizonLimit(s app.State) uint64 {
 	}
 	for _, from := range joining.All(s) {
 		limit = min(limit, from)
+	}
+	// A query's proof from a node of 0.4.0 would not show that there are none.
+	if s.Rules >= chain.GuardedRules {
+		for _, a := range adjourned.All(s) {
+			limit = min(limit, a.Proof.ProviderHeight)
+		}
 	}
 	return limit
 }
