@@ -121,7 +121,8 @@ their network. That is safe only if the network has never run.`,
 			}
 			result := map[string]any{"ledgers": names}
 			if len(names) == 0 {
-				return p.Printf(result, "No record in this home is a copy, so nothing has changed. If you left the folder signed/ behind, stop the validator and copy it too.")
+				return p.Printf(result, "No record in this home is the copy of a sound one, so nothing has changed. A record that was already waiting for the other validators goes on waiting. "+
+					"If you left the folder signed/ behind, stop the validator and copy it too.")
 			}
 			return p.Printf(result, outcome, strings.Join(names, ", "))
 		},

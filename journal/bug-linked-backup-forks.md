@@ -2,7 +2,7 @@
 
 Found by an independent tester (a model).
 
-**How it showed.** Two of four homes were restored from backups made with `cp -al`, while a third validator lagged and the fourth was down. Saved blocks were replaced within seconds.
+**How it showed.** Two of four homes were restored from backups made with `cp -al`, while a third validator lagged and the fourth was down. Saved blocks were replaced within seconds. Another tester showed the same with the homes of remote signers.
 
 **Cause.** The signer makes a new file at each start. The link kept the old one, with the inode and time of creation by which [a record knows that it is no copy](signer-knows-a-copy.md).
 

@@ -14,6 +14,9 @@ import (
 const (
 	bootPrefix  = "boot-"
 	unknownBoot = "unknown"
+	// waitingBoot is left by a signer that has started unsure, so that a copy made meanwhile knows of that.
+	waitingBoot = "waiting"
+	waitingMark = bootPrefix + waitingBoot
 )
 
 func isOfAnotherBoot(boot string) func(name string) bool {
@@ -50,10 +53,15 @@ func markBoot(folder disk.FS, boot string) error {
 // checkBoot is S7.
 func (s *Signer) checkBoot(found *state) error {
 	names, err := s.config.Disk.List()
-	if found.isUnsure = slices.ContainsFunc(names, isOfAnotherBoot(s.config.Boot)); err == nil && !found.isUnsure {
-		s.noteSure()
+	if err != nil {
+		return err
 	}
-	return err
+	if found.isUnsure = slices.ContainsFunc(names, isOfAnotherBoot(s.config.Boot)); !found.isUnsure {
+		s.noteSure()
+	} else if !found.Lost {
+		_ = markBoot(s.config.Disk, waitingBoot) // Otherwise the older mark stays.
+	}
+	return nil
 }
 
 // noteSure may fail, since a full disk must not stop a vote. The next start tries again.

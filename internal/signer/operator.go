@@ -3,6 +3,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -41,7 +42,8 @@ func peek(folder string) (*state, record, error) {
 	if err != nil {
 		return nil, record{}, err
 	}
-	found, last, err := readRecord(file, label)
+	_, unmarked := os.Stat(filepath.Join(folder, waitingMark))
+	found, last, err := readRecord(file, label, unmarked == nil)
 	return found, last, errors.Join(err, file.Close())
 }
 

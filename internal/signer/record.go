@@ -71,7 +71,7 @@ func openRecord(folder disk.FS, now func() time.Time, isNew bool) (*recordFile, 
 	}
 	file, err := folder.Open(recordName)
 	if err == nil {
-		found, f.last, err = readRecord(file, disk.LabelOf(folder))
+		found, f.last, err = readRecord(file, disk.LabelOf(folder), slices.Contains(names, waitingMark))
 		f.domain = f.last.Domain
 		err = errors.Join(err, file.Close())
 	}
@@ -81,7 +81,7 @@ func openRecord(folder disk.FS, now func() time.Time, isNew bool) (*recordFile, 
 	return f, found, nil
 }
 
-func readRecord(file disk.File, label []byte) (found *state, _ record, _ error) {
+func readRecord(file disk.File, label []byte, wasUnsure bool) (found *state, _ record, _ error) {
 	var newest *record
 	for _, at := range recordPlaces {
 		copies, err := at.read(file)
@@ -109,8 +109,9 @@ func readRecord(file disk.File, label []byte) (found *state, _ record, _ error) 
 	// Each start judges its own keys.
 	found.Status, found.keys.Known = newest.Status, newest.Keys.Known
 	found.Lost = found.Lost && !newest.Keys.Brought
-	if !found.Lost && (newest.isCopy(stamp) || newest.isBehind(label)) { // S6
-		found.Lost, found.Copied = true, true
+	if newest.isCopy(stamp) || newest.isBehind(label) { // S6
+		// An operator's word on this copying says nothing of a doubt that the original was already under.
+		found.Lost, found.Copied = true, !found.Lost && !wasUnsure
 	}
 	found.trust = readTrust(file)
 	return found, *newest, nil

@@ -236,6 +236,35 @@ func TestASignerThatHasPassedAnAbandonedBlockFollowsItsReplacement(t *testing.T)
 	require.Error(t, Abandon(folder, 1))
 }
 
+func TestMovingARecordEndsNoWaitThatBeganBefore(t *testing.T) {
+	for name, c := range map[string]struct{ isRestored, isRebooted bool }{"sound": {}, "restored": {isRestored: true}, "rebooted": {isRebooted: true}} {
+		b, folder := newBench(t)
+		copyHome := func() {
+			require.NoError(t, b.Close())
+			original := folder
+			folder = memdisk.New()
+			folder.SetClock(b.config.Now)
+			folder.Overwrite(original, true)
+			b.config.Disk = folder
+		}
+		b.config.Boot = "first"
+		if b.restart(); c.isRestored {
+			copyHome()
+		} else if c.isRebooted {
+			b.config.Boot = "second"
+		}
+		b.restart()
+
+		copyHome()
+		b.config.Boot = "elsewhere"
+		b.restart()
+		require.NoError(t, b.Close())
+		require.NoError(t, Consent(folder, false))
+		b.restart()
+		require.Equal(t, c.isRestored || c.isRebooted, b.meets(&Request{Recall: &Recall{}}).Standing.Lost, name)
+	}
+}
+
 // BenchmarkCalmBlock is a signer's work for one block among 150 equal validators, on the real disk.
 func BenchmarkCalmBlock(t *testing.B) {
 	indexes := make([]int, 150)
