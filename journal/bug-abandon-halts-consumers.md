@@ -9,6 +9,10 @@ Found by an independent tester (a model).
 **Fix.** [The command refuses unless forced](bug-abandon-loses-later-transfer.md). It names the consumers that have read the block, and says that they may have to be retired and taken over.
 It goes by what their nodes say, since nothing can be proven while the provider waits. A vote that ties a consumer's log to the new history would save it, and was not built.
 
+On real processes we forced the command, retired the halted consumer, voted its end, and launched a successor. That sent a transfer.
+
+**What is left.** By reading, the provider refuses every successor if the forced block held both a change of stake and a transfer to that consumer, since the consumer has then taken more than the provider has sent.
+
 **Test.** `TestBlocksThatAnotherLedgerHasReadAreGivenUpOnlyByForce`.
 
 **Cost.** One node that overstates can make the command refuse. A home that has no consumer's genesis asks none.

@@ -10,6 +10,7 @@ Found by an independent tester (a model). **Open in part:** a forced command can
 
 - `abandon` and `--forget` first ask how far other ledgers have read, and refuse to give up a block that one has. The refusal names the price of `--force`. They go by heights, so they also refuse a block that held nothing of note: a ledger that waits for a block may answer no query about its state.
 - From version 6 of the rules, a ledger that sees a reader's counts ahead of its own passes over the numbers between. That holds for consumers and the provider, in both directions.
+  With `--force` on real processes, a later transfer was paid both from and to the consumer.
 
 **What is left.** The ledger sees those counts in its next packet from the reader. A transfer that is saved before that still takes a used number. These were weighed by reasoning, and none was built:
 

@@ -18,6 +18,6 @@ Each mend has a test that failed before it. Of 300 other seeds, 11 fail both wit
 
 A reviewer also noted that `findOutdatedPeers` drops a peer's answer, but still lets it vouch that the node is in touch. No seed has shown harm from that, and it is unchanged.
 
-**Test.** `TestAnIntactNodeDistrustsAnOldDiskThatItsCertificatesLeaveOut`, which was expected to fail before.
+**Test.** `TestAnIntactNodeDistrustsAnOldDiskThatItsCertificatesLeaveOut`. Version 6 of the rules changed the leaders, so that seed 18 no longer showed the bug. Seeds 13, 39 and 41 do without the fix, and were added.
 
 **Cost.** A start reads those blocks whole, where it read their headers.

@@ -113,19 +113,21 @@ func TestAnOldDiskStaysDistrustedUntilItIsPastItsForgottenVote(t *testing.T) {
 	restoreMost(t, p, 4)
 }
 
-// With this seed one old disk's votes are in none of the newest certificates of a node that starts beside it.
+// With these seeds one old disk's votes are in none of the newest certificates of a node that starts beside it.
 func TestAnIntactNodeDistrustsAnOldDiskThatItsCertificatesLeaveOut(t *testing.T) {
 	t.Parallel()
-	p := calmPlan(7, 0)
-	p.seed = 18
-	s := newScript(t, p)
-	s.rollBackMost(4)
-	for _, n := range s.provider().nodes[1:] {
-		n.kill()
-		n.start()
+	for _, seed := range []uint64{13, 18, 39, 41} {
+		p := calmPlan(7, 0)
+		p.seed = seed
+		s := newScript(t, p)
+		s.rollBackMost(4)
+		for _, n := range s.provider().nodes[1:] {
+			n.kill()
+			n.start()
+		}
+		s.runFor(30 * time.Second)
+		require.Nil(t, s.violation)
 	}
-	s.runFor(30 * time.Second)
-	require.Nil(t, s.violation)
 }
 
 // rollBackMost stops every node. The keeper alone has the newest blocks, and the old ones are on disks from before the others stopped.
