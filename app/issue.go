@@ -126,11 +126,17 @@ type Freezing struct {
 // Check refuses a freezing that could never succeed.
 func (f Freezing) Check() error { return checkHolder(f.Account) }
 
+// vitalRulings is how many of an issuer's rulings a full state cannot stop. A holder can fill the state, but cannot use these up.
+const vitalRulings = 1 << 16
+
 // Freeze holds at once on the issuer's ledger, and on each other once its decree has arrived.
 var Freeze = NewOperation("harbor-freeze", asIssuer(func(c *Context, f Freezing) error {
+	if c.Rules < chain.GuardedRules || heraldCell.Get(c.bank()).Rulings >= vitalRulings {
+		c.WaiveVital()
+	}
 	rule(c.bank(), f.Account, f.Frozen)
 	return nil
-})).SinceRules(chain.ProvenRules)
+})).SinceRules(chain.ProvenRules).Vital()
 
 // A Pausing stops every movement of the currency, or lets them go on.
 type Pausing struct {

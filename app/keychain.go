@@ -118,7 +118,12 @@ var SetKeys = NewOperation("harbor-keys", func(c *Context, keychain Keychain) er
 	if err := checkNoInvitationOut(c.View.bank(), c.Sender); err != nil {
 		return err
 	}
-	if old, _ := keychains.Get(c.bank(), c.Sender); len(keychain.Keys) > len(old.Keys) {
+	old, isStored := keychains.Get(c.bank(), c.Sender)
+	// A sender with a payer needs no account, so those have no bound.
+	if !isStored && c.Rules >= chain.GuardedRules && c.HasAccount(c.Sender) {
+		old.Keys = []chain.Address{c.Sender}
+	}
+	if len(keychain.Keys) > len(old.Keys) {
 		c.WaiveVital()
 	}
 	install(c, c.Sender, keychain)

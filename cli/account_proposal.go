@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,12 +19,26 @@ import (
 // defaultProposalPeriod covers a weekend and a holiday.
 const defaultProposalPeriod = 7 * chain.Day
 
-// officer returns the one key that signs for the sender, as a sender itself.
-func (s signedSender) officer() (signedSender, error) {
+// officer returns the account from which the sender's keys propose or approve. That is a key's own, unless the key
+// is not one of the officers, and an officer has put it on the keychain of its own account.
+func (s signedSender) officer(ctx context.Context, ledger *client.Ledger) (signedSender, error) {
+	first := chain.AddressOf(s.keys[0].AccountKey())
+	keysOf := func(account chain.Address) ([]chain.Address, error) {
+		report, err := client.Query(ctx, ledger, app.AccountKeys, app.BalanceRequest{Account: account})
+		return report.Value.Keys, err
+	}
+	// Without an answer, as when signing offline, the key stands for itself.
+	if officers, _ := keysOf(s.account); !slices.Contains(officers, first) {
+		for _, officer := range officers {
+			if deputies, err := keysOf(officer); err != nil || slices.Contains(deputies, first) {
+				return signedSender{officer, s.keys}, err
+			}
+		}
+	}
 	if len(s.keys) != 1 {
 		return s, errors.New("each officer proposes or approves alone; pass one --sign-with")
 	}
-	return signedSender{chain.AddressOf(s.keys[0].AccountKey()), s.keys}, nil
+	return signedSender{first, s.keys}, nil
 }
 
 // wrapInProposal turns the draft into a proposal of itself, and returns who sends that.
@@ -41,7 +56,12 @@ func (s *sending) wrapInProposal(ctx context.Context, ledger *client.Ledger, sen
 		Intent: app.Intent{Operations: s.draft.Operations, Memo: s.draft.Memo},
 	}
 	s.draft.Operations, s.draft.Memo = []chain.Operation{app.Propose.With(proposing)}, ""
-	return sender.officer()
+	if s.printsSigned {
+		brief, cancel := context.WithTimeout(ctx, offlineAfter)
+		defer cancel()
+		return sender.officer(brief, ledger)
+	}
+	return sender.officer(ctx, ledger)
 }
 
 func (s *sending) printProposal(receipt *client.Receipt) error {
@@ -92,7 +112,11 @@ func (s *sending) approve(ctx context.Context, ledger string, approval app.Appro
 	if err != nil {
 		return err
 	}
-	officer, err := sender.officer()
+	reached, err := s.p.ledger(ctx, ledger)
+	if err != nil {
+		return err
+	}
+	officer, err := sender.officer(ctx, reached)
 	if err != nil {
 		return err
 	}
@@ -109,6 +133,8 @@ func (s *sending) approve(ctx context.Context, ledger string, approval app.Appro
 	switch {
 	case approval.Withdraw:
 		summary = "Withdrew the approval of " + name
+	case lacking <= 0 && officer.account != chain.AddressOf(officer.keys[0].AccountKey()):
+		summary = fmt.Sprintf("Approved %s, which has enough approvals, but is carried out only when one of that account's own keys approves it again", name)
 	case lacking <= 0:
 		s.draft.Proposal, s.draft.Memo, s.isDescribed = approval.Number, intent.Value.Memo, true
 		return s.send(ctx, ledger, "Carried out "+name, intent.Value.Operations...)

@@ -123,3 +123,17 @@ func TestAFileThatItsPayerHasNotSignedWouldBeRefused(t *testing.T) {
 	require.Contains(t, out, client.WouldBeRefused, failure)
 	require.Contains(t, failure, "no key of its payer")
 }
+
+func TestAnOfficersNewKeyApprovesInItsName(t *testing.T) {
+	w := newWorld(t)
+	w.shareBobsAccount()
+	created := app.NewAccount{Keychain: ledgertest.Keychain(2, "alice", "bob")}
+	treasury := created.Address(chain.ProviderID, ledgertest.Address("alice"))
+	w.Edit(func(n *ledgertest.Network) {
+		intent := app.Intent{Operations: []chain.Operation{payBob(1)}}
+		n.Do("alice", app.CreateAccount.With(created), app.Propose.With(app.Proposing{Account: treasury, Intent: intent, Until: n.Now.Add(chain.Day)}))
+	})
+	approval := w.signed("account approve 1 --ledger provider --sign-with dave --from " + treasury.String())
+	require.Equal(t, bob, approval.Sender)
+	require.Equal(t, []chain.Operation{app.Approve.With(app.Approval{Account: treasury, Number: 1})}, approval.Operations)
+}

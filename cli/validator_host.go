@@ -94,7 +94,7 @@ func publishedEndpoint(flag, text string) (supervisor.Endpoint, error) {
 
 // record returns what the provider is to know of the validator. Its key's proof names the home's
 // network, or none while the home has none, as a founder's must.
-func (h *host) record(ctx context.Context, stake uint64) (*provider.Founder, error) {
+func (h *host) record(ctx context.Context) (*provider.Founder, error) {
 	holder, err := h.keyHolder()
 	if err != nil {
 		return nil, err
@@ -112,7 +112,7 @@ func (h *host) record(ctx context.Context, stake uint64) (*provider.Founder, err
 		return nil, err
 	}
 	return &provider.Founder{Operator: h.Operator, Registration: provider.Registration{
-		Name: h.Name, SigningKey: *key, Address: h.Address.String(), API: h.API.String(), Stake: stake,
+		Name: h.Name, SigningKey: *key, Address: h.Address.String(), API: h.API.String(), Stake: cmp.Or(h.Stake, defaultStake),
 	}}, nil
 }
 
@@ -123,7 +123,7 @@ type printedRecord struct {
 }
 
 func (h *host) printedRecord(ctx context.Context) (*printedRecord, error) {
-	record, err := h.record(ctx, defaultStake)
+	record, err := h.record(ctx)
 	if err != nil {
 		return nil, err
 	}

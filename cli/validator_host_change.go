@@ -69,7 +69,7 @@ func (c *validatorChange) subject(ctx context.Context) (*provider.Founder, error
 	if c.record != nil {
 		return c.record, nil
 	}
-	return c.host.record(ctx, defaultStake)
+	return c.host.record(ctx)
 }
 
 // findOperator makes the operator's key the sender, unless --from has named one.
@@ -87,7 +87,7 @@ func (c *validatorChange) findOperator(operator chain.Address) (err error) {
 }
 
 func (p *program) registerCommand() *cobra.Command {
-	stake := uint64(defaultStake)
+	var stake uint64
 	command := &cobra.Command{
 		Use:   "register [NAME]",
 		Short: "Enter this validator on a running network",
@@ -95,13 +95,13 @@ func (p *program) registerCommand() *cobra.Command {
 It may be in the set from the next block, so start it first, and let it catch up.`,
 		Example: "  harbor validator register --stake 1000000",
 	}
-	command.Flags().Var(number{&stake, 1}, "stake", "what the operator delegates to it")
+	command.Flags().Var(number{&stake, 1}, "stake", "what the operator delegates to it (default the stake in its record)")
 	return p.changing(command, func(ctx context.Context, c *validatorChange) error {
 		record, err := c.subject(ctx)
 		if err != nil {
 			return err
 		}
-		record.Stake = stake
+		record.Stake = cmp.Or(stake, record.Stake)
 		if err := cmp.Or(record.Check(), c.checkProof(record), c.findOperator(record.Operator)); err != nil {
 			return err
 		}

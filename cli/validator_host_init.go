@@ -98,7 +98,7 @@ func (p *program) initValidator(ctx context.Context, name string, flags initFlag
 			return err
 		}
 	}
-	record, err := (&host{p.Home, config}).record(ctx, flags.stake)
+	record, err := (&host{p.Home, config}).record(ctx)
 	if err != nil {
 		return err
 	}
@@ -130,6 +130,9 @@ func newValidatorConfig(name string, flags initFlags) (config *supervisor.Config
 	}
 	config = &supervisor.Config{Name: name, AutoApprove: flags.autoApprove, ApproveModules: flags.approveModules, Data: supervisor.DefaultData}
 	config.Signer = remotesigner.Address(flags.signer)
+	if flags.stake != defaultStake {
+		config.Stake = flags.stake
+	}
 	if config.Address, err = publishedEndpoint("--address", flags.address); err != nil {
 		return nil, err
 	}

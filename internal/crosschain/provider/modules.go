@@ -60,6 +60,9 @@ var SetOwner = app.NewOperation("set-owner", func(c *app.Context, n NewOwner) er
 	if err == nil {
 		err = checkOwner(c, r)
 	}
+	if err == nil && c.Rules >= chain.GuardedRules {
+		err = r.CheckCanBeGiven(c)
+	}
 	if err == nil {
 		r.SetOwner(c, n.Owner)
 	}

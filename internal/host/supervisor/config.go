@@ -18,6 +18,7 @@ type Config struct {
 	Operator chain.Address `toml:"operator" comment:"The account that controls this validator. Its key need not be on this host."`
 	Address  Endpoint      `toml:"address" comment:"Where peers reach this host, on 32 ports from this one. Change it with 'harbor validator update'."`
 	API      Endpoint      `toml:"api" comment:"Where users reach this host's API, on 32 ports from this one. Empty if it is not published."`
+	Stake    uint64        `toml:"stake,omitempty" comment:"The operator's own stake, in its public record and at its registration."`
 
 	PeerListen Endpoint `toml:"peer_listen" comment:"Where to listen, if not on the published ports, as behind a router."`
 	APIListen  Endpoint `toml:"api_listen"`

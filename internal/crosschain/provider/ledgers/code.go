@@ -134,6 +134,37 @@ func (r *Record) Upgrade(c *app.Context) []chain.Notice {
 func (r *Record) SetOwner(c *app.Context, owner chain.Address) {
 	custody := r.Custody(c)
 	c.Emit(chain.Event{Kind: EventOwner, From: custody.Owner, To: owner, Subject: r.Name})
+	if c.Rules >= chain.GuardedRules && owner != custody.Owner && custody.HasProposal() {
+		// An empty proposal takes its place, as any other would, so no vote for it counts.
+		custody.Proposals, custody.Proposed = custody.Proposals+1, chain.Module{}
+	}
 	custody.Owner = owner
 	custodies.Set(c, r.ID, custody)
+}
+
+// CheckCanBeGiven refuses to give a ledger away if its line's owner is recorded with another.
+func (r *Record) CheckCanBeGiven(s app.State) error {
+	if successor, found := r.Successor(s); found {
+		return app.ErrNotAllowed.Because("%s has been taken over by ledger %d; give that away", r.Name, successor)
+	}
+	if predecessor, inherits := r.inheritsOwner(s); inherits && r.State == Launching {
+		return app.ErrNotAllowed.Because("until it launches, %s has the owner of ledger %d; give that away", r.Name, predecessor.ID)
+	}
+	return nil
+}
+
+// inheritsOwner returns the predecessor of a ledger that has brought no module of its own choice.
+func (r *Record) inheritsOwner(s app.State) (predecessor Record, inherits bool) {
+	id, found := r.Predecessor(s)
+	predecessor, _ = records.Get(s, id)
+	module := r.Module(s)
+	return predecessor, found && (module == chain.Module{} || module.Hash == predecessor.Module(s).Hash)
+}
+
+// inheritOwner gives a successor the owner that its predecessor has now, which may have changed since the launch was asked for.
+func (r *Record) inheritOwner(c *app.Context) {
+	custody := r.Custody(c)
+	if predecessor, inherits := r.inheritsOwner(c); inherits && predecessor.Custody(c).Owner != custody.Owner {
+		r.SetOwner(c, predecessor.Custody(c).Owner)
+	}
 }

@@ -112,4 +112,7 @@ func (r *Record) takeOver(c *app.Context) {
 		predecessor.freeSlot(c)
 	}
 	heirs.Set(c, claimed.Currency, r.ID)
+	if c.Rules >= chain.GuardedRules {
+		r.inheritOwner(c)
+	}
 }

@@ -1,0 +1,35 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/ledger/ledgertest"
+)
+
+func TestAFullStateStopsNoFreezeAndNoReplacementOfAKey(t *testing.T) {
+	for rules, failure := range map[uint32]string{chain.ProvenRules: "state_full", chain.GuardedRules: ""} {
+		n := ledgertest.New(t, ledgertest.Config{
+			Rules: rules, Issues: map[string]app.Issue{"usd": {Issuer: alice.Address(), Cap: chain.MaxAmount}},
+			Application: &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{putVital}},
+		})
+		launch := n.NewLedger("usd")
+		launch.StateTerms.LimitMiB = 1
+		usd := n.LaunchAs(launch)
+		usd.Send("bob", putVital.With(blob{1, 1 << 19}))
+		usd.Send("bob", putVital.With(blob{2, 1 << 19}))
+		failureOf := func(sent *ledgertest.Sent) string {
+			n.RunUntil(chain.Minute, func() bool { return sent.Height > 0 })
+			return sent.Failure
+		}
+		replace := app.SetKeys.With(ledgertest.Keychain(1, "dave"))
+		require.Equal(t, failure, failureOf(usd.Send("alice", app.Freeze.With(app.Freezing{Account: bob.Address(), Frozen: true}))))
+		require.Equal(t, "state_full", failureOf(usd.Send("carol", app.SetKeys.With(ledgertest.Keychain(1, "bob", "dave")))))
+		require.Equal(t, failure, failureOf(usd.Send("carol", replace)))
+		stranger := usd.Draft(player.Address(), chain.TxBody{Operations: []chain.Operation{replace}, Payer: new(alice.Address())})
+		require.Equal(t, "state_full", failureOf(usd.Pool(ledgertest.Seal(by(stranger, "player"), chain.AsPayer, "alice"))))
+	}
+}
