@@ -209,6 +209,8 @@ func CheckEntryOfKeys(key, value []byte) (err error) {
 		_, err = codec.Decode[agenda](value)
 	case intents.holds(key, address+8):
 		_, err = codec.Decode[Intent](value)
+	case tries.holds(key, address+8):
+		_, err = codec.Decode[triers](value)
 	default:
 		err = errNotInheritance
 	}

@@ -70,8 +70,12 @@ func (a *agenda) find(number uint64, at chain.Time) *Proposal {
 func dropProposals(bank *Context, account chain.Address, isOver func(Proposal) bool) agenda {
 	a, found := agendas.Get(bank, account)
 	for _, p := range a.Open {
-		if isOver(p) {
-			intents.Delete(bank, ProposalID{account, p.Number})
+		if !isOver(p) {
+			continue
+		}
+		intents.Delete(bank, ProposalID{account, p.Number})
+		if bank.Rules >= chain.GuardedRules {
+			tries.Delete(bank, ProposalID{account, p.Number})
 		}
 	}
 	if a.Open = slices.DeleteFunc(a.Open, isOver); found {

@@ -24,7 +24,7 @@ type Preview struct {
 	Failure string        `json:"failure,omitempty"`
 	Message string        `json:"message,omitempty"`
 	Events  []chain.Event `json:"events"`
-	// Fee is all that would be charged, with the price of state. Work is out of app.TxWork.
+	// Fee is the lowest MaxFee with which it would run: the ledger's fee, and the price of state. Work is out of app.TxWork.
 	Fee    uint64 `json:"fee"`
 	Work   uint64 `json:"work"`
 	Height uint64 `json:"height"`

@@ -44,7 +44,7 @@ func (x *execution) apply(tx decodedTx) error {
 
 // perform charges for a transaction, and runs it unless it has failed already. After a refusal nothing has changed.
 func (x *execution) perform(tx decodedTx, earlier error) (failure, refusal error) {
-	if tx.mandates, refusal = (authority{x.head, &x.role.View, x.run.HasRekeyed(), x.draft == nil, x.rules.Role}).judge(tx.Tx); refusal != nil {
+	if tx.mandates, refusal = x.authority().judge(tx.Tx); refusal != nil {
 		return nil, cmp.Or(tx.err, refusal)
 	}
 	if refusal = x.head.check(&x.role.View, tx); refusal != nil {
@@ -52,6 +52,7 @@ func (x *execution) perform(tx decodedTx, earlier error) (failure, refusal error
 			return nil, refusal
 		}
 		x.useMandates(tx, 0)
+		x.endProposal(tx, nil)
 		return nil, nil
 	}
 	if refusal = x.takeCharge(tx.Tx); refusal != nil {
@@ -60,7 +61,9 @@ func (x *execution) perform(tx decodedTx, earlier error) (failure, refusal error
 	if x.useMandates(tx, x.head.chargeFor(tx.Tx)); earlier != nil {
 		return earlier, nil
 	}
-	return x.applySteps(tx), nil
+	failure = x.applySteps(tx)
+	x.endProposal(tx, failure)
+	return failure, nil
 }
 
 // resultOf takes the events of the transaction that has just run.

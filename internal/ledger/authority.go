@@ -24,6 +24,10 @@ type authority struct {
 	role           Role
 }
 
+func (x *execution) authority() authority {
+	return authority{x.head, &x.role.View, x.run.HasRekeyed(), x.draft == nil, x.rules.Role}
+}
+
 func (a authority) judge(tx *chain.Tx) (*mandates, error) {
 	if tx.Seals == nil && (!a.hasRekeyed || !app.HasKeychain(a.view, tx.Sender)) {
 		return nil, nil
@@ -31,13 +35,17 @@ func (a authority) judge(tx *chain.Tx) (*mandates, error) {
 	if role, isWaiver := a.role.(Waiver); isWaiver && tx.Seals == nil && role.ProvesItself(a.view, tx) {
 		return nil, nil
 	}
+	if err := app.CheckUntried(a.view, tx); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnauthorized, err)
+	}
 	found := new(mandates)
 	for _, party := range [...]chain.Party{chain.AsSender, chain.AsPayer} {
-		if party == chain.AsPayer && tx.Payer == nil || a.trustsUnsigned && len(tx.Keys(party)) == 0 {
+		if party == chain.AsPayer && tx.Payer == nil {
 			continue
 		}
 		var err error
-		if found[party], err = app.Authorize(a.view, tx, party, a.head.chargeFor(tx)); err != nil {
+		found[party], err = app.Authorize(a.view, tx, party, a.head.chargeFor(tx))
+		if isGranted := a.trustsUnsigned && errors.Is(err, app.ErrUnsigned); err != nil && !isGranted {
 			return nil, fmt.Errorf("%w: %w", ErrUnauthorized, err)
 		}
 	}
@@ -59,8 +67,20 @@ func (x *execution) useMandates(tx decodedTx, charge uint64) {
 	}
 	// The judge has seen the budget, so this cannot fail.
 	_ = tx.mandates.ofFeePayer(tx.Tx).Pay(x.role.Context, charge)
-	app.UseProposal(x.role.Context, tx.Tx)
+	app.TryProposal(x.role.Context, tx.Tx)
 	x.used.Work += tx.SealWork()
+}
+
+// An unsettled is the failure of a transaction whose operations all succeeded.
+type unsettled struct{ error }
+
+func (u unsettled) Unwrap() error { return u.error }
+
+// endProposal spares a proposal that could not be paid for, since its last signer alone chose the fee and the payer.
+func (x *execution) endProposal(tx decodedTx, failure error) {
+	if tx.Proposal != 0 && x.role.Rules >= chain.GuardedRules && !errors.As(failure, new(unsettled)) {
+		app.UseProposal(x.role.Context, tx.Tx)
+	}
 }
 
 // settle charges for the state that a transaction's operations have added, and holds them to any budget. events are theirs.
@@ -78,6 +98,7 @@ func (x *execution) settle(tx decodedTx, growth int64, events []chain.Event) err
 	}
 	if err != nil {
 		x.charged = before
+		return unsettled{err}
 	}
-	return err
+	return nil
 }

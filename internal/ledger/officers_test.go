@@ -73,3 +73,27 @@ func TestEarlierRulesTakeNoBoundPasskey(t *testing.T) {
 	require.NoError(t, err)
 	p.refuses("needs version 6", tx)
 }
+
+func TestOneOfficerCannotUseUpAProposalByHowItSendsIt(t *testing.T) {
+	p, treasury := newTreasury(t, 2)
+	failed, proposed := p.pay(carol, bob.Address(), 999), uint64(0)
+	p.saves("insufficient_funds", failed)
+	p.saves("", p.pay(alice, dave.Address(), 1))
+	for failure, spoil := range map[string]func(*chain.TxBody){
+		"earlier_transaction_failed": func(b *chain.TxBody) { b.After = &failed.ID },
+		"state_costs_over_max_fee":   func(b *chain.TxBody) { b.MaxFee = 1 },
+		"insufficient_funds":         paidBy(dave.Address()),
+	} {
+		proposed++
+		operation, named := put.With(blob{uint32(proposed), 1024}), func(b *chain.TxBody) { b.Proposal = proposed }
+		p.saves("", p.sign(alice, app.Propose.With(app.Proposing{Account: treasury, Intent: app.Intent{Operations: []chain.Operation{operation}}, Until: p.now.Add(chain.Hour)})))
+		spoiled := by(p.of(treasury, operation, named, spoil), "carol")
+		if spoiled.Payer != nil {
+			spoiled = ledgertest.Seal(spoiled, chain.AsPayer, "dave")
+		}
+		p.saves(failure, spoiled)
+		p.refuses("has tried", by(p.of(treasury, operation, named), "carol"))
+		p.saves("", by(p.of(treasury, operation, named), "bob"))
+		p.refuses("no open proposal", by(p.of(treasury, operation, named), "alice", "bob"))
+	}
+}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 
 	"harbor/app"
@@ -30,7 +31,7 @@ type Forecast struct {
 	chain.Result
 	// Message is the failure's text, which no block records.
 	Message string
-	// Fee is all that is charged, with the price of state.
+	// Fee is the lowest MaxFee with which it runs, and is charged unless it is waived. Work leaves out the signatures.
 	Fee, Work uint64
 }
 
@@ -57,9 +58,11 @@ func Preview(rules Rules, state app.Reader, s Setting, tx *chain.Tx) (*Forecast,
 	x.untouched, x.leader.Operator = *x.app, chain.FeePool
 	failure, refusal := x.perform(new(decoder).decode(rules.Application, head, tx, &x.watched), nil)
 	if refusal != nil {
-		return nil, refusal
+		// A gate looks at the keys before the operations.
+		_, unauthorized := x.authority().judge(tx)
+		return nil, cmp.Or(unauthorized, refusal)
 	}
-	forecast := &Forecast{Result: x.resultOf(tx, failure), Fee: x.charged, Work: x.used.Work}
+	forecast := &Forecast{Result: x.resultOf(tx, failure), Fee: max(x.charged, head.chargeFor(tx)), Work: x.used.Work - tx.SealWork()}
 	if failure != nil {
 		forecast.Message = failure.Error()
 	}

@@ -11,6 +11,7 @@ import (
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/ledger"
+	"harbor/internal/ledger/ledgertest"
 )
 
 func (p *pair) preview(application *app.Application, tx *chain.Tx) (*ledger.Forecast, error) {
@@ -66,4 +67,36 @@ func TestAPreviewSeesItsOwnChangesAsABlockDoes(t *testing.T) {
 	for seed := range uint64(50) {
 		require.Empty(t, p.foretold(application, p.sign(alice, stir.With(seed))).Failure)
 	}
+}
+
+func TestAPreviewCountsNoSignatureAndTakesOnlyConsentForGranted(t *testing.T) {
+	p, treasury := newTreasury(t, 1)
+	payment := payTo(bob.Address(), 1)
+	work := func(keys ...string) uint64 {
+		return p.foretold(payments.Application, by(p.of(treasury, payment), keys...)).Work
+	}
+	require.Equal(t, work("alice"), work("alice", "bob", "carol"))
+
+	_, err := p.preview(payments.Application, p.of(treasury, payment))
+	require.NoError(t, err)
+	for cause, tx := range map[string]*chain.Tx{
+		"has not been opened": p.of(treasury, payment, paidBy(chain.SharedAddress(1, nil))),
+		"no open proposal":    p.of(treasury, payment, func(b *chain.TxBody) { b.Proposal = 1 }),
+		"neither a key":       by(p.of(treasury, chain.Operation{Kind: "unknown"}), "dave"),
+	} {
+		_, err := p.preview(payments.Application, tx)
+		require.ErrorContains(t, err, cause)
+	}
+}
+
+func TestAWaivedTransactionRunsWithThePreviewsFee(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Fee: 5})
+	n.Do("alice", payTo(dave.Address(), 105))
+	n.Do("dave", ledgertest.Delegate("v0", 100))
+	head, version := n.Provider.Machine().PinHead()
+	defer version.Release()
+	leave := n.Provider.Draft(dave.Address(), chain.TxBody{Operations: []chain.Operation{ledgertest.Undelegate("v0", 100)}})
+	forecast, err := ledger.Preview(n.Provider.Rules(), version, head.Setting(n.Now), leave)
+	require.NoError(t, err)
+	require.EqualValues(t, 5, forecast.Fee)
 }

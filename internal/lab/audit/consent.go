@@ -69,12 +69,21 @@ func (c *consent) grant(account chain.Address, session app.Session, ledger chain
 	c.of(account).sessions[session.Key] = granted
 }
 
+// mayKeepProposal has the failures that can come from what the last signer chose, and not from what was proposed.
+var mayKeepProposal = map[string]bool{
+	app.FailureCode(app.ErrAfterFailed): true, app.FailureCode(app.ErrStateCost): true, app.FailureCode(app.ErrStateFull): true,
+	app.FailureCode(app.ErrInsufficientFunds): true, app.FailureCode(app.ErrOverBudget): true,
+}
+
 func (c *consent) check(b *block) error {
 	for i, tx := range b.txs {
 		if tx.Seals != nil || c.accounts[tx.Sender] != nil || app.HasKeychain(c.first.balances.view, tx.Sender) {
 			if err := c.judge(b.Time, tx, b.results[i].Events); err != nil {
 				return fmt.Errorf("transaction %v: %w", tx.ID, err)
 			}
+		}
+		if tx.Proposal != 0 && !mayKeepProposal[b.results[i].Failure] {
+			delete(c.of(tx.Sender).proposals, tx.Proposal)
 		}
 		if err := c.follow(tx, b.results[i].Events); err != nil {
 			return fmt.Errorf("transaction %v: %w", tx.ID, err)
@@ -96,7 +105,6 @@ func (c *consent) judge(at chain.Time, tx *chain.Tx, events []chain.Event) error
 				return fmt.Errorf("it is no open proposal of %v", account)
 			}
 			keys = append(keys, proposal.Approvals...)
-			delete(held.proposals, tx.Proposal)
 		}
 		consenting := slices.DeleteFunc(slices.Clone(held.Keys), func(key chain.Address) bool { return !slices.Contains(keys, key) })
 		if len(consenting) >= max(int(held.Threshold), 1) || slices.Equal(consenting, []chain.Address{account}) && onlyApproves(tx, account, events) {

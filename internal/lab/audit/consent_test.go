@@ -36,6 +36,8 @@ func TestNoAccountActsOrPaysWithoutItsKeys(t *testing.T) {
 	sponsored := quill.Draft(ledgertest.Address("bob"), chain.TxBody{Operations: pay, Payer: &treasury})
 	quill.Pool(ledgertest.Seal(ledgertest.Seal(sponsored, chain.AsSender, "bob"), chain.AsPayer, "phone"))
 	quill.Send("bob", app.Propose.With(app.Proposing{Account: treasury, Intent: app.Intent{Operations: pay}, Until: until}))
+	failed := quill.Send("alice", app.Revoke.With(app.Revocation{})).Tx.ID
+	quill.Pool(ledgertest.Seal(quill.Draft(treasury, chain.TxBody{Operations: pay, Proposal: 1, After: &failed}), chain.AsSender, "alice"))
 	quill.Pool(ledgertest.Seal(quill.Draft(treasury, chain.TxBody{Operations: pay, Proposal: 1}), chain.AsSender, "carol"))
 	quill.Send("bob", app.SetKeys.With(ledgertest.Keychain(1, "bob", "carol")))
 	quill.Send("bob", pay...)
