@@ -9,8 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
-	"regexp"
 	"time"
 )
 
@@ -38,7 +36,7 @@ func serveFile(w http.ResponseWriter, r *http.Request) {
 	// An embedded file cannot fail, and needs no closing. ServeContent rewinds it.
 	_, _ = io.Copy(hash, content)
 	header := w.Header()
-	header.Set("Content-Security-Policy", policyFor(r.Host))
+	header.Set("Content-Security-Policy", policy)
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Referrer-Policy", "no-referrer")
 	// The browser asks each time, so it sees an upgrade at once, and otherwise gets no body.
@@ -47,16 +45,7 @@ func serveFile(w http.ResponseWriter, r *http.Request) {
 	http.ServeContent(w, r, path, time.Time{}, content)
 }
 
-// policyHost is the hosts that a policy can name. The syntax has no room for an IPv6 address.
-var policyHost = regexp.MustCompile(`^[A-Za-z0-9.-]+$`)
-
-// policyFor lets the page load only this node's files, and call only ports of this host, where the
-// other ledgers' nodes are.
-func policyFor(hostAndPort string) string {
-	callable := "'self'"
-	if host := (&url.URL{Host: hostAndPort}).Hostname(); policyHost.MatchString(host) {
-		callable += " " + host + ":*"
-	}
-	return "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src " + callable +
-		"; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
-}
+// policy lets the page load only this node's files. The page itself narrows its calls to the host that the visitor
+// opened, whose name a proxy may hide from the node.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src *; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"

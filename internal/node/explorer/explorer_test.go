@@ -55,18 +55,12 @@ func TestAnUnchangedFileIsNotSentAgain(t *testing.T) {
 	require.Equal(t, http.StatusOK, serve(t, http.MethodGet, "/explorer.css", withTag).Code)
 }
 
-func TestThePageMayCallOnlyItsOwnHost(t *testing.T) {
-	for host, sources := range map[string]string{
-		"127.0.0.1:23200":   "'self' 127.0.0.1:*",
-		"node.example":      "'self' node.example:*",
-		"[::1]:23200":       "'self'",
-		"*":                 "'self'",
-		"a;script-src *:80": "'self'",
-	} {
-		policy := serve(t, http.MethodGet, "/", func(r *http.Request) { r.Host = host }).Header().Get("Content-Security-Policy")
-		require.Contains(t, policy, "default-src 'none';")
-		require.Contains(t, policy, "connect-src "+sources+";", host)
+func TestThePolicyAllowsOnlyTheNodesScriptsWhateverHostAProxyNames(t *testing.T) {
+	policyAt := func(host string) string {
+		return serve(t, http.MethodGet, "/", func(r *http.Request) { r.Host = host }).Header().Get("Content-Security-Policy")
 	}
+	require.Contains(t, policyAt("127.0.0.1:23200"), "default-src 'none'; script-src 'self';")
+	require.Equal(t, policyAt("127.0.0.1:23200"), policyAt("a;script-src *:80"))
 }
 
 // The page holds no cryptography, so it has these addresses as text.

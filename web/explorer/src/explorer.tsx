@@ -19,6 +19,7 @@ import { ValidatorsPage } from "./pages/validators.js";
 import { WithdrawalsPage } from "./pages/withdrawals.js";
 import { Heading, Loaded, Notice } from "./parts/layout.js";
 import { OutageNotices } from "./parts/outages.js";
+import { confineCalls } from "./policy.js";
 import { link, type Route, useRoute, visit } from "./route.js";
 
 const sections = { "": "Network", validators: "Validators", withdrawals: "Withdrawals", penalties: "Penalties" };
@@ -133,4 +134,5 @@ function Page({ route: [section, subject, ...place] }: { route: string[] }) {
   );
 }
 
+confineCalls();
 render(<Explorer />, document.body);

@@ -7,6 +7,14 @@ const listFormat = new Intl.ListFormat("en-GB");
 /** Writes a number exactly, with its thousands set apart. */
 export const exact = (value: number | bigint) => exactFormat.format(value);
 
+/** Writes an amount in units, and as the issuer writes it. */
+export function written(amount: number | bigint, { decimals, symbol }: { decimals: number; symbol: string }): string {
+  if (decimals === 0) return `${exact(amount)} ${symbol}`;
+  const digits = String(amount).padStart(decimals + 1, "0");
+  const decimal = `${exact(BigInt(digits.slice(0, -decimals)))}.${digits.slice(-decimals)} ${symbol}`;
+  return `${exact(amount)} (${decimal.trim()})`;
+}
+
 /** Writes a number in three digits, as 1.25M. */
 export const compact = (value: number) => compactFormat.format(value);
 

@@ -358,4 +358,71 @@ test("a ledger's page shows its issued currency, and an account's shows a mint",
   await page.getByRole("button", { name: "usd" }).click();
   await visitor.card("Activity on usd").getByText("mint", { exact: true }).waitFor();
   await visitor.card("Activity on usd").getByText("account frozen").waitFor();
+  await visitor.row("Balances", /usd.*1,234.05 USD.*frozen/).waitFor();
+  await visitor.row("Activity on usd", /mint.*1,234.05 USD/).waitFor();
+  await visitor.photograph("issued");
+});
+
+test("fee credit stands beside the balance, and is no row's amount", async () => {
+  const { address } = Key.generate();
+  await devnet.run(`harbor sponsor add --to ${address} --amount 20 --ledger quill --from alice`);
+  await save("quill", "alice", pay(address, 100));
+  await visitor.open(`account/${address}?ledger=1`);
+  await visitor.row("Balances", /quill.*100.*20 of fee credit/).waitFor();
+  await visitor.row("Activity on quill", "100").waitFor();
+  assert.deepEqual(await visitor.amountsIn("Activity on quill"), [100]);
+});
+
+test("the card of keys names a ledger that it cannot read", async () => {
+  const quill = `${await devnet.api("v0", "quill")}/**`;
+  await page.route(quill, (route) => route.abort());
+  try {
+    await visitor.open(`account/${Key.generate().address}`);
+    await visitor.card("Keys").getByText("Not available on quill").waitFor();
+  } finally {
+    await page.unroute(quill);
+  }
+});
+
+test("behind a proxy that hides the host's name, the page calls that host's ports and no other host", async () => {
+  const behind = await visitor.browser.newPage();
+  behind.setDefaultTimeout(60_000);
+  const named = visitor.origin.replace("127.0.0.1", "localhost");
+  await behind.route(`${named}/`, async (route) =>
+    route.fulfill({ response: await route.fetch({ url: visitor.origin }) }),
+  );
+  await behind.goto(named);
+  await behind.getByRole("searchbox", { name: "Search" }).waitFor();
+  await behind.route("**/probe", (route) => route.fulfill({ body: "" }));
+  const mayCall = (origin: string) =>
+    behind.evaluate((url) => fetch(url, { mode: "no-cors" }).then(Boolean, () => false), `${origin}/probe`);
+  const quill = await devnet.api("v0", "quill");
+  assert.deepEqual([await mayCall(quill.replace("127.0.0.1", "localhost")), await mayCall(quill)], [true, false]);
+  await behind.close();
+});
+
+test("a ledger whose blocks have ended is retiring until the provider has retired it", async () => {
+  await page.route("**/GetStatus", async (route) => {
+    const response = await route.fetch();
+    const body = changed(GetStatusResponseSchema, await response.body(), (status) => {
+      if (status.ledgerId === 1) status.state = "retired";
+    });
+    return route.fulfill({ response, body });
+  });
+  try {
+    await visitor.open("ledger/1");
+    await page
+      .locator(".heading")
+      .getByText(/^retir/)
+      .waitFor();
+    assert.equal(
+      await page
+        .locator(".heading")
+        .getByText(/^retir/)
+        .innerText(),
+      "retiring",
+    );
+  } finally {
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  }
 });

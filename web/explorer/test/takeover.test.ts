@@ -120,6 +120,23 @@ test("a success on a retired ledger is unchecked until the provider has said wha
   await heading.getByText("succeeded").waitFor();
 });
 
+test("a payment past a ledger's end is undone on its block's page and in its payee's activity", async () => {
+  const answerJson = JSON.stringify({ end: { height: 1, by: "vote" } });
+  const body = Buffer.from(toBinary(QueryResponseSchema, create(QueryResponseSchema, { answerJson })));
+  await visitor.page.route("**/Query", (route) =>
+    route.request().postDataBuffer()?.includes("lineage")
+      ? route.fulfill({ body, contentType: "application/proto" })
+      : route.fallback(),
+  );
+  await visitor.open(`account/${payee}?ledger=2`);
+  await visitor
+    .row(/^Activity/, /4,321.*undone/)
+    .locator('[data-head="Block"] a')
+    .click();
+  await visitor.row("Transactions", /undone.*4,321/).waitFor();
+  await visitor.page.unroute("**/Query");
+});
+
 test("without the retired ledger's node, an old link says that it cannot tell", async () => {
   const retiredNode = new URL(visitor.origin);
   retiredNode.port = String(Number(retiredNode.port) + 2);

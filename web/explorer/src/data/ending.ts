@@ -19,3 +19,17 @@ export function useEnd(ledger: Ledger): End | "undecided" | undefined {
   );
   return problem ? undefined : value;
 }
+
+/** Returns the last block that counts, or nothing while only the provider could tell. */
+export function useLastHeight(ledger: Ledger): number | undefined {
+  const [{ provider, overview }, end] = [useNetwork(), useEnd(ledger)];
+  if (ledger.record?.state === "retired") return end === "undecided" ? Number.POSITIVE_INFINITY : end?.height;
+  const hasNoEnd = overview.value || ledger.id === provider.id || ledger.state === "running";
+  return hasNoEnd ? Number.POSITIVE_INFINITY : undefined;
+}
+
+/** Returns the status of a success in the block at some height. */
+export function fateOf(height: number, lastHeight: number | undefined): string {
+  if (lastHeight === undefined) return "unchecked";
+  return height > lastHeight ? "undone" : "succeeded";
+}

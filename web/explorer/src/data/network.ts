@@ -5,7 +5,7 @@ import { createContext } from "preact";
 import { useContext } from "preact/hooks";
 import { type Outages, useOutages } from "./outages.js";
 import { type Call, livePeriodMs, type Reading, useReading, useReadings } from "./poll.js";
-import { type LedgerRecord, type Overview, query, queryAll } from "./queries.js";
+import { type Issue, type LedgerRecord, type Overview, query, queryAll } from "./queries.js";
 
 /** Where one ledger's node on this host is. */
 export interface Node {
@@ -24,7 +24,7 @@ export interface Ledger extends Node {
   application?: string;
   /** The id of the first ledger of its line, which names the currency of all its successors. */
   currency: number;
-  /** The provider's states, a node's halted or stalled, or else unreachable, "catching up" or connecting. */
+  /** The provider's states, a node's halted, stalled or ended, or else unreachable, "catching up" or connecting. */
   state: string;
   record?: LedgerRecord;
   /** Absent while the node cannot be reached, so that nothing old passes for live. */
@@ -44,6 +44,8 @@ export interface Network {
   outages: Outages;
   /** Returns the newest launched successor of a ledger, or else the ledger. */
   heirOf: (ledger: Ledger) => Ledger;
+  /** Returns a currency's terms, which are null if it has no issuer. */
+  issueOf: (asset: number) => Reading<Issue | null>;
 }
 
 /** Carries the network from the frame to the pages. */
@@ -78,6 +80,8 @@ function stateOf(record: LedgerRecord | undefined, { value, problem }: Reading<G
   if (record?.state === "launching" || record?.state === "retired") return record.state;
   if (problem) return "unreachable";
   if (!value) return "connecting";
+  // A node says so once its blocks have ended, which is a maturity period before the retirement.
+  if (value.state === "retired") return record ? "retiring" : "ended";
   if (value.state !== "running") return value.state;
   return value.node?.caughtUp ? (record?.state ?? value.state) : "catching up";
 }
@@ -148,16 +152,24 @@ export function useLiveNetwork(home: GetStatusResponse): Network {
   const provider = describe(providerNode);
   const ledgers = [provider, ...nodes.map(describe)];
   const live = ledgers.filter(isLive);
+  const heirOf = (ledger: Ledger) =>
+    ledgers.findLast(
+      ({ id, currency, state }) => id > ledger.id && currency === ledger.currency && state !== "launching",
+    ) ?? ledger;
+  // Terms never change, so each currency's are read once.
+  const homes = ledgers.filter((ledger) => ledger.id > 0 && ledger.state !== "launching" && heirOf(ledger) === ledger);
+  const issueAt = useReadings<Node, Issue | null>(
+    homes,
+    async ({ service }, call) => (await query(service, "harbor-currency", {}, call)).issue ?? null,
+  );
   return {
     home,
     provider,
     ledgers,
     live,
     outages: useOutages(live),
-    heirOf: (ledger) =>
-      ledgers.findLast(
-        ({ id, currency, state }) => id > ledger.id && currency === ledger.currency && state !== "launching",
-      ) ?? ledger,
+    heirOf,
+    issueOf: (asset) => homes.filter(({ currency }) => currency === asset).map(issueAt)[0] ?? {},
     overview: { value: problem ? undefined : value?.overview, problem },
   };
 }

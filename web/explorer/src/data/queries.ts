@@ -172,7 +172,8 @@ interface Answers {
   "harbor-account": KeysReport;
   "harbor-assets": { holdings: Holding[] };
   "harbor-currency": CurrencyReport;
-  "harbor-frozen": Paged & { frozen: string[] };
+  "harbor-frozen": Paged & { frozen: string[]; paused: boolean };
+  "harbor-credit": number;
   line: { currency: number };
   lineage: { end?: End; successor?: { handover_height?: number; no_blocks?: boolean } };
   losses: Paged & { losses: Loss[] };

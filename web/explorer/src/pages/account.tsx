@@ -1,4 +1,5 @@
 import { type Activity as ActivityPage, type PlacedEntry, readActivity } from "../data/activity.js";
+import { fateOf, useLastHeight } from "../data/ending.js";
 import { keylessAccounts } from "../data/keyless.js";
 import { type Ledger, useNetwork } from "../data/network.js";
 import { slowPeriodMs, useReading } from "../data/poll.js";
@@ -7,9 +8,10 @@ import { exact, sum } from "../format.js";
 import { Balances, ForeignBalances } from "../parts/balances.js";
 import { entryColumns } from "../parts/events.js";
 import { Keys } from "../parts/keys.js";
-import { Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
+import { Badge, Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
 import { BlockLink, Currency, ItemLink, Moment, TransactionLink, UserText, ValidatorLink } from "../parts/links.js";
 import { Losses } from "../parts/losses.js";
+import { Money } from "../parts/money.js";
 import { numberOf, usePages } from "../parts/pages.js";
 import { Retirement } from "../parts/succession.js";
 import { Withdrawals } from "../parts/withdrawals.js";
@@ -114,7 +116,7 @@ function Rewards({ account }: { account: string }) {
             empty="None."
             columns={[
               ["Asset", ([asset]) => <Currency asset={asset} />],
-              ["Amount", ([, amount]) => exact(amount), "number"],
+              ["Amount", ([asset, amount]) => <Money asset={asset} amount={amount} />, "number"],
             ]}
           />
         )}
@@ -130,7 +132,11 @@ function Loan({ ledger, account }: Holding) {
       <Loaded reading={reading}>
         {(loan) => (
           <Facts
-            of={{ Deposit: exact(loan.deposit), Debt: exact(loan.debt), "Most that it may owe": exact(loan.limit) }}
+            of={{
+              Deposit: <Money asset={ledger.currency} amount={loan.deposit} />,
+              Debt: <Money asset={ledger.currency} amount={loan.debt} />,
+              "Most that it may owe": <Money asset={ledger.currency} amount={loan.limit} />,
+            }}
           />
         )}
       </Loaded>
@@ -164,7 +170,7 @@ function Items({ ledger, account }: Holding) {
                   />
                 ),
               ],
-              ["For sale at", ({ price }) => price && exact(price), "number"],
+              ["For sale at", ({ price }) => price && <Money asset={ledger.currency} amount={price} />, "number"],
             ]}
           />
         )}
@@ -182,7 +188,15 @@ function Activity({ ledger, account }: Holding) {
     periodMs: slowPeriodMs,
     labels: ["Newer", "Older"],
   });
-  const found = reading.value;
+  const [found, lastHeight] = [reading.value, useLastHeight(ledger)];
+  const blockOf = ({ height }: PlacedEntry) => {
+    const fate = fateOf(height, lastHeight);
+    return (
+      <>
+        <BlockLink ledger={ledger.id} height={height} /> {fate !== "succeeded" && <Badge state={fate} />}
+      </>
+    );
+  };
   return (
     <Card title={`Activity on ${ledger.label}`} note={found && `in blocks ${exact(found.from)} to ${exact(found.to)}`}>
       <Loaded reading={reading}>
@@ -193,7 +207,7 @@ function Activity({ ledger, account }: Holding) {
             columns={[
               ...entryColumns<PlacedEntry>(ledger),
               ["Transaction", ({ id }) => id && <TransactionLink ledger={ledger} id={id} />],
-              ["Block", ({ height }) => <BlockLink ledger={ledger.id} height={height} />],
+              ["Block", blockOf],
               ["Time", ({ timeMs }) => <Moment at={timeMs} />],
             ]}
           />

@@ -1,11 +1,12 @@
-import type { CertifiedHeader, Validator } from "@harbor/client/api";
+import { type CertifiedHeader, type Event, transferOf, type Validator } from "@harbor/client/api";
 import { Meter } from "../charts/small.js";
+import { fateOf, useLastHeight } from "../data/ending.js";
 import type { Ledger } from "../data/network.js";
 import { useReading } from "../data/poll.js";
 import type { Vote } from "../data/queries.js";
 import { allListed, counted, exact, percent, sum } from "../format.js";
 import { Arguments, Events } from "../parts/events.js";
-import { Badge, Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
+import { Badge, Card, Facts, Heading, Loaded, Notice, Table } from "../parts/layout.js";
 import {
   AccountLink,
   BlockLink,
@@ -47,6 +48,12 @@ export function BlockPage({ ledger, height }: { ledger: Ledger; height: number }
   const set = useReading(String(height), (call) => ledger.service.getValidators(at, call));
   // The last block stays on the page while the next is read, and must keep its own number.
   const shownHeight = Number(reading.value?.block.block?.header?.height ?? height);
+  const fate = fateOf(shownHeight, useLastHeight(ledger));
+  const statusOf = (result?: { failure: string; events: Event[] }) => {
+    if (result?.failure) return "failed";
+    // A transfer may yet come back, and its own page follows it.
+    return fate === "succeeded" && result?.events.some(transferOf) ? "sent" : fate;
+  };
   return (
     <>
       <Heading above={<LedgerLink ledger={ledger} />} title={`Block ${exact(shownHeight)}`}>
@@ -57,6 +64,7 @@ export function BlockPage({ ledger, height }: { ledger: Ledger; height: number }
           <a href={link("ledger", ledger.id, "block", height + 1)}>Next</a>
         </span>
       </Heading>
+      {fate === "undone" && <Notice>This block was undone, since the ledger was ended at an earlier one.</Notice>}
       <Loaded reading={reading}>
         {({ block, fromIndex, count }) => (
           <>
@@ -84,7 +92,7 @@ export function BlockPage({ ledger, height }: { ledger: Ledger; height: number }
                 empty="This block has none."
                 columns={[
                   ["Id", (tx) => <TransactionLink ledger={ledger} id={tx.id} />],
-                  ["Status", (_, index) => <Badge state={block.results[index]?.failure ? "failed" : "succeeded"} />],
+                  ["Status", (_, index) => <Badge state={statusOf(block.results[index])} />],
                   ["Sender", (tx) => <AccountLink address={tx.sender} />],
                   [
                     "Operation",

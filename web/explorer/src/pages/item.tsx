@@ -1,9 +1,9 @@
 import type { Ledger } from "../data/network.js";
 import { slowPeriodMs, useReading } from "../data/poll.js";
 import { findItem } from "../data/queries.js";
-import { exact } from "../format.js";
 import { Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
 import { AccountLink, LedgerLink, UserText } from "../parts/links.js";
+import { Money } from "../parts/money.js";
 import { Retirement } from "../parts/succession.js";
 
 /** One item of a game: who has it, who made it, and what it is. */
@@ -22,7 +22,7 @@ export function ItemPage({ ledger, item }: { ledger: Ledger; item: number }) {
                   of={{
                     Owner: <AccountLink address={found.owner} whole />,
                     "Minted by": <AccountLink address={found.minter} whole />,
-                    Price: found.price ? exact(found.price) : "not for sale",
+                    Price: found.price ? <Money asset={ledger.currency} amount={found.price} /> : "not for sale",
                   }}
                 />
               </Card>

@@ -7,6 +7,7 @@ import { Application } from "../parts/application.js";
 import { IssuedCurrency } from "../parts/issue.js";
 import { Badge, Card, Facts, Heading, Loaded, Notice, Table } from "../parts/layout.js";
 import { BlockLink, LedgerLink, Moment, ValidatorLink } from "../parts/links.js";
+import { Money } from "../parts/money.js";
 import { Behind, Lease } from "../parts/standing.js";
 import { LastBlock, Retirement } from "../parts/succession.js";
 import { link } from "../route.js";
@@ -58,7 +59,7 @@ export function LedgerPage({ ledger }: { ledger: Ledger }) {
                   ))}
                 </span>
               ),
-              Fee: terms && exact(terms.fee),
+              Fee: terms && <Money asset={ledger.currency} amount={terms.fee} />,
               "Newest block": status && (
                 <>
                   <BlockLink ledger={ledger.id} height={status.height} />, <Moment at={status.timeMs} />

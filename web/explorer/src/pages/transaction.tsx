@@ -1,6 +1,6 @@
 import { type GetTransactionResponse, transferOf } from "@harbor/client/api";
-import { useEnd } from "../data/ending.js";
-import { type Ledger, useNetwork } from "../data/network.js";
+import { fateOf, useLastHeight } from "../data/ending.js";
+import type { Ledger } from "../data/network.js";
 import { livePeriodMs, useReading } from "../data/poll.js";
 import { useTransferStatuses } from "../data/transfers.js";
 import { exact, worded } from "../format.js";
@@ -8,6 +8,7 @@ import { Arguments, Events } from "../parts/events.js";
 import { KeyLinks } from "../parts/keys.js";
 import { Badge, Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
 import { AccountLink, BlockLink, LedgerLink, Moment, TransactionLink, UserText } from "../parts/links.js";
+import { Money } from "../parts/money.js";
 import { TransferCard } from "../parts/transfers.js";
 
 const meanings: Record<string, string> = {
@@ -19,14 +20,6 @@ const meanings: Record<string, string> = {
   undone: "It is saved here, but this ledger was ended at an earlier block, so no successor has what it did.",
 };
 
-/** Returns the last block that counts, or nothing while only the provider could tell. */
-function useLastHeight(ledger: Ledger): number | undefined {
-  const [{ provider, overview }, end] = [useNetwork(), useEnd(ledger)];
-  if (ledger.record?.state === "retired") return end === "undecided" ? Number.POSITIVE_INFINITY : end?.height;
-  const hasNoEnd = overview.value || ledger.id === provider.id || ledger.state === "running";
-  return hasNoEnd ? Number.POSITIVE_INFINITY : undefined;
-}
-
 /** One transaction. The page follows it until its status is final. */
 export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) {
   const reading = useReading<GetTransactionResponse>(
@@ -37,10 +30,7 @@ export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) 
   );
   const lastHeight = useLastHeight(ledger);
   let status = reading.value?.status;
-  if (status === "succeeded") {
-    if (lastHeight === undefined) status = "unchecked";
-    else if (Number(reading.value?.block?.header?.height) > lastHeight) status = "undone";
-  }
+  if (status === "succeeded") status = fateOf(Number(reading.value?.block?.header?.height), lastHeight);
   const transfers = reading.value?.result?.result?.events.flatMap((event) => transferOf(event) ?? []) ?? [];
   const statusOf = useTransferStatuses(ledger, transfers);
   // To its sender, a transaction whose funds came back has not succeeded. So the heading tells of the funds.
@@ -76,12 +66,13 @@ export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) 
                   ),
                   Time: block?.header && <Moment at={block.header.timeMs} whole />,
                   Sender: tx && <AccountLink address={tx.sender} whole />,
-                  "Signed by": !!tx?.keys.length && <KeyLinks keys={tx.keys} />,
-                  Proposal: !!tx?.proposal && exact(tx.proposal),
+                  [tx?.proposal ? "Last approval by" : "Signed by"]: !!tx?.keys.length && <KeyLinks keys={tx.keys} />,
+                  Proposal:
+                    !!tx?.proposal && `${exact(tx.proposal)}. Its earlier approvals are in the sender’s activity`,
                   "Fee paid by": tx?.payer && <AccountLink address={tx.payer} whole />,
                   Memo: tx?.memo && <UserText text={tx.memo} />,
                   After: tx?.after && <TransactionLink ledger={ledger} id={tx.after} />,
-                  "Fee allowed": tx && exact(tx.maxFee),
+                  "Fee allowed": tx && <Money asset={ledger.currency} amount={tx.maxFee} />,
                   Expiry: tx && <Moment at={tx.expiryMs} whole />,
                 }}
               />

@@ -4,6 +4,7 @@ import type { Ledger } from "../data/network.js";
 import { exact, worded } from "../format.js";
 import { type Column, Table } from "./layout.js";
 import { AccountLink, Currency, ItemLink, LedgerLink, UserText } from "./links.js";
+import { Money } from "./money.js";
 
 /** The provider's events that only give the total of others: a slash is its holders' charges, and each of those its parts. */
 const totals = new Set(["slash", "slash_raised", "charge"]);
@@ -43,6 +44,9 @@ function partiesOf({ event, movement }: Entry): { from: string; to: string } {
   return transferOf(event) ? event : (movement ?? event);
 }
 
+/** A sponsored account sees the event without its movement, since the funds went to the pool of credit. */
+const isCredit = ({ event, movement }: Entry) => event.kind === "fee:sponsored" && !movement;
+
 /** The columns that describe an entry. A total stays out of the amounts, so that they add up to what moved. */
 export function entryColumns<Row extends Entry>(ledger: Ledger, moreTotals: Row[] = []): Column<Row>[] {
   const isTotal = (row: Row) => ledger.id === 0 && (totals.has(row.event.kind) || moreTotals.includes(row));
@@ -53,11 +57,16 @@ export function entryColumns<Row extends Entry>(ledger: Ledger, moreTotals: Row[
         <span class="prose">
           <UserText text={nameOf(row.event)} />
           {isTotal(row) && <span class="muted"> of {exact(row.event.amount)} in all, taken in the “charged” rows</span>}
+          {isCredit(row) && (
+            <span class="muted">
+              : <Money asset={ledger.currency} amount={row.event.amount} />, which pays only fees
+            </span>
+          )}
         </span>
       ),
     ],
     ["Subject", (row) => <Subject ledger={ledger} entry={row} />],
-    ["Amount", (row) => !isTotal(row) && <Amount ledger={ledger} event={row.event} />, "number"],
+    ["Amount", (row) => !isTotal(row) && !isCredit(row) && <Amount ledger={ledger} event={row.event} />, "number"],
     ["From", (row) => <AccountLink address={partiesOf(row).from} />],
     ["To", (row) => <AccountLink address={partiesOf(row).to} />],
   ];
@@ -93,7 +102,8 @@ function Amount({ ledger, event }: { ledger: Ledger; event: Event }) {
   const asset = assetOf(ledger, event);
   return (
     <>
-      {exact(event.amount)} {asset !== undefined && <Currency asset={asset} />}
+      <Money asset={asset ?? ledger.currency} amount={event.amount} />{" "}
+      {asset !== undefined && <Currency asset={asset} />}
     </>
   );
 }
@@ -111,6 +121,8 @@ export function Events({ ledger, events }: { ledger: Ledger; events: Event[] }) 
   return <Table rows={entries} columns={entryColumns(ledger, burns)} empty="There are none." />;
 }
 
+const builtIn = ["payments", "items", "lending"];
+
 /** An operation's arguments, with each address, item and currency as a link. */
 export function Arguments({ ledger, operation }: { ledger: Ledger; operation: Operation }) {
   const parsed = parseExact(operation.argumentsJson || "null");
@@ -126,7 +138,14 @@ export function Arguments({ ledger, operation }: { ledger: Ledger; operation: Op
     if (typeof value !== "number") return <UserText text={stringifyExact(value)} />;
     if (ledger.application === "items" && name === "item") return <ItemLink ledger={ledger} item={value} />;
     if (operation.kind.startsWith("harbor-") && name === "asset") return <Currency asset={value} />;
-    return exact(value);
+    // A builder's "amount" may count anything.
+    const isMoney =
+      name === "amount" && (operation.kind.startsWith("harbor-") || builtIn.includes(ledger.application ?? ""));
+    return isMoney ? (
+      <Money asset={"asset" in parsed ? Number(parsed.asset) : ledger.currency} amount={value} />
+    ) : (
+      exact(value)
+    );
   };
   return (
     <span class="arguments">

@@ -1,19 +1,11 @@
 import type { Ledger } from "../data/network.js";
 import { type Call, slowPeriodMs, useReading } from "../data/poll.js";
-import { type Issue, query } from "../data/queries.js";
-import { exact } from "../format.js";
+import { query } from "../data/queries.js";
+import { written } from "../format.js";
 import { Card, Facts } from "./layout.js";
 import { AccountLink, Currency } from "./links.js";
 
 const frozenShown = 20;
-
-/** Gives an amount in units, and as the issuer writes it. */
-function written(amount: number, { decimals, symbol }: Issue): string {
-  if (decimals === 0) return `${exact(amount)} ${symbol}`;
-  const digits = String(amount).padStart(decimals + 1, "0");
-  const decimal = `${exact(Number(digits.slice(0, -decimals)))}.${digits.slice(-decimals)} ${symbol}`;
-  return `${exact(amount)} (${decimal.trim()})`;
-}
 
 async function readCurrency({ service }: Ledger, call: Call) {
   const report = await query(service, "harbor-currency", {}, call);

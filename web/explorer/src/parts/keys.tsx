@@ -1,16 +1,20 @@
-import { type Node, useNetwork } from "../data/network.js";
+import { Fragment } from "preact";
+import type { Node } from "../data/network.js";
 import { slowPeriodMs, useReadings } from "../data/poll.js";
 import { type KeysReport, query } from "../data/queries.js";
-import { exact } from "../format.js";
+import { Unread, useHolders } from "./balances.js";
 import { Card, Table } from "./layout.js";
 import { AccountLink, Currency, LedgerLink, Moment, UserText } from "./links.js";
+import { Money } from "./money.js";
 
 /** Some keys, side by side. */
 export function KeyLinks({ keys }: { keys: string[] }) {
   return (
     <span class="beside prose">
       {keys.map((key) => (
-        <AccountLink key={key} address={key} />
+        <Fragment key={key}>
+          <AccountLink address={key} />{" "}
+        </Fragment>
       ))}
     </span>
   );
@@ -28,7 +32,7 @@ function powersIn({ threshold, keys = [], invited, sessions, proposals }: KeysRe
           Session: <UserText text={[...operations, ...(pays_fees ? ["others’ fees"] : [])].join(", ")} />
           {budgets.map(({ asset, amount }) => (
             <span key={asset}>
-              ; {exact(amount)} <Currency asset={asset} /> left
+              ; <Money asset={asset} amount={amount} /> <Currency asset={asset} /> left
             </span>
           ))}
         </>
@@ -44,8 +48,7 @@ function powersIn({ threshold, keys = [], invited, sessions, proposals }: KeysRe
 
 /** Who can act for an account on each ledger, unless that is its own key everywhere. */
 export function Keys({ account }: { account: string }) {
-  const { ledgers, heirOf } = useNetwork();
-  const asked = ledgers.filter((ledger) => ledger.state !== "launching" && heirOf(ledger).id === ledger.id);
+  const asked = useHolders();
   const reportOf = useReadings<Node, KeysReport>(
     asked,
     ({ service }, call) => query(service, "harbor-account", { account }, call),
@@ -55,9 +58,11 @@ export function Keys({ account }: { account: string }) {
     const { value } = reportOf(ledger);
     return value ? powersIn(value).map((row) => ({ ...row, ledger })) : [];
   });
-  if (rows.every(({ keys }) => keys.join() === account)) return null;
+  if (rows.every(({ keys }) => keys.join() === account) && !asked.some((ledger) => reportOf(ledger).problem))
+    return null;
   return (
     <Card title="Keys">
+      <Unread readingOf={reportOf} />
       <Table
         rows={rows}
         empty=""

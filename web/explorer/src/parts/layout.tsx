@@ -121,6 +121,8 @@ const tones: Record<string, string> = {
   failed: "bad",
   expired: "bad",
   undone: "bad",
+  frozen: "bad",
+  paused: "warn",
 };
 
 /** A state, in a word and a colour. */

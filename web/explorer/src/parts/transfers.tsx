@@ -1,8 +1,9 @@
 import type { Transfer, TransferStatus } from "@harbor/client/api";
 import type { Reading } from "../data/poll.js";
-import { exact, worded } from "../format.js";
+import { worded } from "../format.js";
 import { Badge, Card, Facts, Loaded } from "./layout.js";
 import { AccountLink, Currency, LedgerById, UserText } from "./links.js";
+import { Money } from "./money.js";
 
 const meanings: Record<string, string> = {
   returned: "The funds are back in the sender's account. The recipient got nothing.",
@@ -23,7 +24,7 @@ export function TransferCard({ transfer, reading }: { transfer: Transfer; readin
               Refused: refusal && <UserText text={worded(refusal)} />,
               Amount: (
                 <>
-                  {exact(transfer.amount)} <Currency asset={transfer.asset} />
+                  <Money asset={transfer.asset} amount={transfer.amount} /> <Currency asset={transfer.asset} />
                 </>
               ),
               To: (
