@@ -25,6 +25,27 @@ type Fault interface {
 	NodeFault()
 }
 
+// A SandboxFault is a Fault that has harmed only one call of a module.
+type SandboxFault interface {
+	Fault
+	OfSandbox()
+}
+
+// CatchSandboxFault is for programs that run applications. It returns the SandboxFault with which do panics, if any.
+func CatchSandboxFault(do func()) (fault error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case SandboxFault:
+			fault = cause
+		default:
+			panic(cause)
+		}
+	}()
+	do()
+	return nil
+}
+
 // passOnFault must see whatever this package recovers from.
 func passOnFault(cause any) any {
 	if fault, is := cause.(Fault); is {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/verify"
@@ -71,6 +72,10 @@ func RefusalCode(err error) string { return refusalOf(err, 0).Code }
 func refusalOf(err error, untilRoom time.Duration) *Refusal {
 	if refusal, is := errors.AsType[*Refusal](err); is || err == nil {
 		return refusal
+	}
+	if _, is := errors.AsType[app.SandboxFault](err); is {
+		// Most likely this node lacks memory, and another would take the transaction.
+		return &Refusal{Code: RefusedPoolFull, Detail: err.Error(), RetryAfter: untilRoom}
 	}
 	for _, known := range refusalCodes {
 		if errors.Is(err, known.cause) {

@@ -18,8 +18,10 @@ type decodedTx struct {
 
 // A decoder makes steps that are valid until its next reset.
 type decoder struct {
-	memory app.Steps
-	steps  []app.Step
+	// memory holds on to the operations of application, and so to all of a module.
+	memory      app.Steps
+	application *app.Application
+	steps       []app.Step
 }
 
 func (d *decoder) reset() {
@@ -29,6 +31,9 @@ func (d *decoder) reset() {
 
 // decode reads a transaction as the block after head would.
 func (d *decoder) decode(application *app.Application, head *Head, tx *chain.Tx, calls *watched) decodedTx {
+	if d.application != application {
+		d.application, d.memory = application, app.Steps{}
+	}
 	terms, first := &head.Terms, len(d.steps)
 	for i := range tx.Operations {
 		operation := &tx.Operations[i]

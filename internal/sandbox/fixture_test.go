@@ -13,13 +13,9 @@ import (
 	"harbor/app"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/sandbox/toolchain"
-	"harbor/internal/sandbox/vm"
 )
 
 var moduleFile = flag.String("module", "", "a `file` with the sampler's module, in place of building it")
-
-// stops counts how often the sandbox would have stopped the node.
-var stops int
 
 // Building and compiling take some seconds, so all tests share one module.
 var loadSampler = sync.OnceValues(func() (*Module, error) {
@@ -31,7 +27,7 @@ var loadSampler = sync.OnceValues(func() (*Module, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Load(code, Options{Options: vm.Options{OnFault: func(error) { stops++ }}, Log: slog.New(slog.DiscardHandler)})
+	return Load(code, Options{Log: slog.New(slog.DiscardHandler)})
 })
 
 func compiled(t testing.TB) *Module {

@@ -170,9 +170,7 @@ func TestAFailedReadIsNoFailedTransaction(t *testing.T) {
 	compiled(t)
 	fault, read := diskFault{errors.New("a bad sector")}, sampler.Do.With(sampler.Act{Name: "survey"})
 	require.PanicsWithValue(t, fault, func() { _, _ = try(t, brokenStore{cause: fault}, read) })
-	before := stops
-	require.Panics(t, func() { _, _ = try(t, brokenStore{cause: "a bug in the store"}, read) })
-	require.Equal(t, before+1, stops)
+	require.ErrorContains(t, app.CatchSandboxFault(func() { _, _ = try(t, brokenStore{cause: "a bug in the store"}, read) }), "a bug in the store")
 }
 
 func TestANodeThatDisagreesWithACertifiedBlockRunsItAgainInterpreted(t *testing.T) {

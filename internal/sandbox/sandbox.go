@@ -2,19 +2,17 @@
 //
 // Load turns a module into an ordinary *app.Application, whose every part calls into the module. A call can reach
 // only what app.Context offers. If it loops, recurses or allocates without end, it fails alike on every node. If
-// the node itself fails, the call panics with an app.Fault, and has no result.
+// the node itself fails, the call panics with an app.Fault, and has no result. That stops a node only in a block.
 //
 // Package rewrite makes the code safe, vm runs it, abi is the interface between the two sides, and guest is the
 // module's side of that. Package toolchain builds a module.
 package sandbox
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 
 	"harbor/app"
 	"harbor/chain"
@@ -26,7 +24,7 @@ import (
 // Options change how a module is run, and never what it does.
 type Options struct {
 	vm.Options
-	// Log hears when a block has to be run again interpreted. By default it is slog's own.
+	// Log hears when a block or a call has to be run again interpreted. By default it is slog's own.
 	Log *slog.Logger
 	// Reread, if set, gives the module's file again for the interpreter, so that it need not stay in memory.
 	Reread func() ([]byte, error)
@@ -46,26 +44,26 @@ type Module struct {
 	// Hash is the SHA-256 of the module's file.
 	Hash chain.Hash
 
-	options  Options
 	program  *vm.Program
 	manifest abi.Manifest
-
-	mutex       sync.Mutex
-	interpreted *Module
+	*fallback
 }
 
 // Load checks and compiles a module, which takes some seconds. Limits of size do not bound that
 // time, so try a stranger's module in another process first.
 func Load(code []byte, options Options) (*Module, error) {
-	program, err := vm.Start(code, options.Options)
-	if err != nil {
-		return nil, err
-	}
 	if options.Reread == nil {
 		options.Reread = func() ([]byte, error) { return code, nil }
 	}
-	m := &Module{Hash: sha256.Sum256(code), options: options, program: program}
-	if m.manifest, err = readManifest(program); err == nil {
+	m := &Module{Hash: sha256.Sum256(code), fallback: &fallback{options: options}}
+	if !options.Interpret {
+		options.Interpreter = m.fallback.program
+	}
+	var err error
+	if m.program, err = vm.Start(code, options.Options); err != nil {
+		return nil, err
+	}
+	if m.manifest, err = readManifest(m.program); err == nil {
 		m.Application = m.Observed(nil)
 		err = m.Application.Check()
 	}
@@ -85,22 +83,13 @@ func IsRefusal(err error) bool {
 }
 
 func (m *Module) interpret() (*app.Application, error) {
-	cmp.Or(m.options.Log, slog.Default()).Warn("running a block again in the interpreter, since the compiled module disagrees with its certificate",
+	m.log().Warn("running a block again in the interpreter, since the compiled module disagrees with its certificate",
 		"application", m.Application.Name, "module", m.Hash)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.interpreted == nil {
-		options := m.options
-		options.Interpret = true
-		code, err := options.Reread()
-		if err != nil {
-			return nil, err
-		}
-		if m.interpreted, err = Load(code, options); err != nil {
-			return nil, err
-		}
+	interpreted, err := m.load()
+	if err != nil {
+		return nil, err
 	}
-	return m.interpreted.Application, nil
+	return interpreted.Application, nil
 }
 
 // Close frees the module, once no call is under way.

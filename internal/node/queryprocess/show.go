@@ -1,6 +1,7 @@
 package queryprocess
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -28,9 +29,10 @@ func (p *Pool) Description(application *app.Application, deadline time.Time) ([]
 }
 
 // show makes a call that reads no state. A child is ended at the deadline, so a loop does not outlive it.
-func (p *Pool) show(application *app.Application, c call, deadline time.Time) ([]byte, error) {
+func (p *Pool) show(application *app.Application, c call, deadline time.Time) (text []byte, err error) {
 	if c.Application = application.Name; !IsBuilders(application) {
-		return c.perform(application, nil)
+		fault := app.CatchSandboxFault(func() { text, err = c.perform(application, nil) })
+		return text, cmp.Or(fault, err)
 	}
 	late := fmt.Errorf("%w: either this node is too busy or a marshaler of the application never returns", ErrUnavailable)
 	if time.Until(deadline) <= 0 {

@@ -34,6 +34,9 @@ func (r *runaways) run(name string, state app.Reader, answer func(app.Reader)) e
 	}()
 	select {
 	case fault := <-done:
+		if failed, is := fault.(app.SandboxFault); is {
+			return refuse(connect.CodeUnavailable, "%.200v; ask another node", failed)
+		}
 		if fault != nil {
 			panic(fault)
 		}

@@ -21,8 +21,9 @@ type function struct {
 	locals []byte
 	spare  spare
 	loops  int
-	// weight bounds how many values the function's frame holds.
-	weight int64
+	// weight is what a call takes of StackRoom. It leaves out edges, the places that branches lead to, on each of
+	// which a compiler may copy every local to a new place in the frame.
+	weight, edges int64
 }
 
 // spare has the locals that the added code uses. Only stack keeps its value from one instruction to the next.
@@ -48,6 +49,7 @@ func (w *rewriter) function(signature wasm.Signature, body wasm.Reader) wasm.Cod
 		f.instruction(f.r.Byte())
 	}
 	wasm.Need(len(f.r) == 0, "bytes follow the end")
+	w.DeepestStack = max(w.DeepestStack, (f.weight+f.edges*int64(len(f.locals)))*StackRoom/max(f.weight, minFrame))
 	return f.metered(declarations)
 }
 
@@ -160,6 +162,12 @@ func (f *function) structure(op byte) {
 			}
 		}
 	}
+}
+
+// target is the checker's, and counts the edge.
+func (f *function) target(r *wasm.Reader) byte {
+	f.edges++
+	return f.checker.target(r)
 }
 
 func (f *function) branch(op byte) {

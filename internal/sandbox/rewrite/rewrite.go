@@ -59,8 +59,8 @@ const sliceShift, leastSlice, mostSlice = 4, 4096, 200_000
 // FirstSlice returns how much of a call's fuel the host puts in Fuel.
 func FirstSlice(fuel int64) int64 { return min(fuel>>sliceShift+leastSlice, mostSlice) }
 
-// StackRoom is what Stack starts from. A frame weighs one for each value that it could hold, which bounds the
-// native stack. It weighs at least minFrame, which keeps calls under the 2,000 frames of wazero's interpreter.
+// StackRoom is what Stack starts from. A frame weighs one for each value that it could hold in an
+// interpreter. It weighs at least minFrame, which keeps calls under the 2,000 frames of wazero's interpreter.
 const (
 	StackRoom = 1900 * minFrame
 	minFrame  = 1024
@@ -76,6 +76,8 @@ type Module struct {
 	Variables []string
 	// Data is what the host must put at the start of the guest's memory, before its main function runs.
 	Data []byte
+	// DeepestStack is how many values the stack of its machine code might hold before StackRoom is used up.
+	DeepestStack int64
 	Marks
 }
 
@@ -92,4 +94,17 @@ func Rewrite(original []byte) (*Module, error) {
 		return nil, err
 	}
 	return w.Module, nil
+}
+
+// nativeStackValues fit in the 50 MB that wazero gives machine code. Go's own modules come to about 2.4 times StackRoom.
+const nativeStackValues = 3.2 * StackRoom
+
+// CheckFrames refuses a module whose machine code might run out of stack, which would leave its calls to the slow
+// interpreter. It is for approvals, since a module that a ledger already runs must always load.
+func CheckFrames(original []byte) error {
+	module, err := Rewrite(original)
+	if err == nil && module.DeepestStack > nativeStackValues {
+		return wasm.Refusal("one of its functions has too many branches for its number of locals; split that function")
+	}
+	return err
 }

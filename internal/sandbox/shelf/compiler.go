@@ -15,6 +15,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/sandbox"
+	"harbor/internal/sandbox/rewrite"
 	"harbor/internal/sandbox/vm"
 	"harbor/internal/sandbox/wasm"
 )
@@ -53,7 +54,7 @@ func ServeCompiler() {
 	if o.Limits != (Limits{}) {
 		go func() { exit(Label{}, o.Limits.await()) }()
 	}
-	exit(o.Shelf.compileHere(o.Module))
+	exit(o.Shelf.compileHere(o.Module, o.Limits != Limits{}))
 }
 
 // exiting lets only one outcome be printed.
@@ -89,12 +90,15 @@ func (l Limits) await() error {
 	}
 }
 
-func (s Shelf) compileHere(hash chain.Hash) (Label, error) {
+func (s Shelf) compileHere(hash chain.Hash, isForApproval bool) (Label, error) {
 	defer s.takeTurn(context.Background(), hash)()
 	if label, err := s.unseal(hash); err == nil {
 		return label, nil
 	}
 	code, err := s.Read(hash)
+	if err == nil && isForApproval {
+		err = rewrite.CheckFrames(code)
+	}
 	if err := errors.Join(err, os.RemoveAll(s.compiledPath(hash))); err != nil {
 		return Label{}, err
 	}

@@ -51,6 +51,16 @@ func TestAModuleThatIsMalformedOrTooCostlyToCompileIsRefused(t *testing.T) {
 	}
 }
 
+func TestAModuleWithWideFramesIsNotApprovedButLoadsIfItWas(t *testing.T) {
+	s, hash := shelve(t, wasmtest.Application("wide", 1, wasmtest.WideRecursion(4, 200)))
+	_, err := s.Compile(t.Context(), hash, ForApproval)
+	require.True(t, sandbox.IsRefusal(err), err)
+	require.ErrorContains(t, err, "too many branches")
+	module, err := s.Load(t.Context(), hash, sandbox.Options{})
+	require.NoError(t, err)
+	require.NoError(t, module.Close())
+}
+
 func TestDamagedMachineCodeIsCompiledAgain(t *testing.T) {
 	s, hash := shelve(t, wasmtest.Application("game", 7))
 	label, err := s.Compile(t.Context(), hash, ForApproval)

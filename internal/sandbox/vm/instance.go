@@ -46,7 +46,10 @@ func (p *Program) Run(r *Request) (fuel int64, err error) {
 		err = i.explain(err)
 	}
 	if i.host = nil; i.fault != nil {
-		p.raise(i.fault)
+		if i.hasEngineFailed && p.interpreter != nil {
+			return p.runAgain(*r, i.transcript)
+		}
+		panic(i.fault)
 	}
 	i.reset()
 	if fuel = i.fuelLeft(); fuel < 0 && err == nil {
@@ -68,14 +71,17 @@ type instance struct {
 	isStarting           bool
 
 	// The rest belongs to one call.
-	host      Host
-	arguments [3]uint64
-	hostFuel  int64
-	clock     uint64
+	host       Host
+	arguments  [3]uint64
+	hostFuel   int64
+	clock      uint64
+	transcript transcript
 	// printed is the start of what the guest has printed, and unfetched the reply that did not fit.
 	printed, unfetched []byte
 	// stop is why an import has ended the call, if the guest is to blame, and fault if it is not.
 	stop, fault error
+	// hasEngineFailed means that the fault is an error of wazero which WebAssembly does not define.
+	hasEngineFailed bool
 }
 
 func (p *Program) instantiate() (*instance, error) {
@@ -105,6 +111,7 @@ func (i *instance) prepare(fuel int64) {
 	i.fuel.Set(uint64(first))
 	i.reserve.Set(uint64(fuel - first))
 	i.stack.Set(rewrite.StackRoom)
+	i.transcript.clear()
 	if i.clock, i.printed, i.unfetched, i.stop = clockOfCalls, i.printed[:0], nil, nil; i.isStarting {
 		i.clock = 0
 	}

@@ -36,19 +36,18 @@ type Options struct {
 	Interpret bool
 	// Cache, if set, is a folder that keeps compiled code between runs. Whoever can write there can run any code.
 	Cache string
-	// OnFault hears that the sandbox itself has failed, before the call panics, and must stop the node. Without it
-	// the process ends. The panic alone would not do, since an HTTP server recovers from those of its handlers.
-	OnFault func(error)
+	// Interpreter, if set, gives the same module without the compiler, for a call that its machine code cannot finish.
+	Interpreter func() (*Program, error)
 }
 
 // A Program is a module that is ready for calls, from any number of goroutines.
 type Program struct {
 	engine
-	compiled  wazero.CompiledModule
-	variables []string
-	marks     rewrite.Marks
-	image     image
-	onFault   func(error)
+	compiled    wazero.CompiledModule
+	variables   []string
+	marks       rewrite.Marks
+	image       image
+	interpreter func() (*Program, error)
 
 	mutex sync.Mutex
 	idle  []*instance
@@ -70,7 +69,7 @@ func Start(original []byte, options Options) (_ *Program, err error) {
 	if err := wasm.Catch(func() { checkInterface(module) }); err != nil {
 		return nil, err
 	}
-	p := &Program{variables: module.Variables, marks: module.Marks, onFault: options.OnFault}
+	p := &Program{variables: module.Variables, marks: module.Marks, interpreter: options.Interpreter}
 	if err = p.compile(module, options); err == nil {
 		err = p.takeImage(module.Data)
 	}
@@ -156,7 +155,7 @@ func (p *Program) take() *instance {
 		err = p.imageSpace.cover(i.memory)
 	}
 	if err != nil {
-		p.raise(fault{err})
+		panic(fault{err})
 	}
 	i.reset()
 	return i

@@ -30,22 +30,12 @@ func (m misuse) Error() string { return string(m) }
 // A fault is this node's own, and so may decide nothing.
 type fault struct{ cause error }
 
-var _ app.Fault = fault{}
+var _ app.SandboxFault = fault{}
 
 func (f fault) Error() string { return "the sandbox has failed: " + f.cause.Error() }
 func (f fault) Unwrap() error { return f.cause }
 func (fault) NodeFault()      {}
-
-// raise panics with a fault. One that is not the sandbox's own, such as a failed read, has an owner who acts on it.
-func (p *Program) raise(cause error) {
-	switch _, isOwn := errors.AsType[fault](cause); {
-	case isOwn && p.onFault != nil:
-		p.onFault(cause)
-	case isOwn:
-		go panic(cause)
-	}
-	panic(cause)
-}
+func (fault) OfSandbox()      {}
 
 // errUnwind is the only panic that an import lets wazero see, since wazero would turn any into an error.
 var errUnwind = errors.New("an import has ended the call")
@@ -84,7 +74,7 @@ func (i *instance) explain(err error) error {
 		return i.stop
 	case isMisuse:
 	case cause == nil || !slices.Contains(specified, cause.Error()):
-		i.fault = fault{err}
+		i.fault, i.hasEngineFailed = fault{err}, true
 		return nil
 	default:
 		reason = misuse(cause.Error())

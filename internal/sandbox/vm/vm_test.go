@@ -3,11 +3,8 @@ package vm
 import (
 	"bytes"
 	"errors"
-	"os"
-	"os/exec"
 	"runtime"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -33,12 +30,12 @@ var (
 	forever = code{wasm.Loop, wasm.NoResult, wasm.Br, 0, wasm.End}
 )
 
-func guestOf(start, body code) []byte {
-	return wasmtest.Module(
-		function{From: "harbor", Name: "ready", Signature: takesWords(1)},
-		function{From: "harbor", Name: "call", Signature: harborImports["call"].signature},
-		function{Name: startExport, Body: start}, function{Name: callExport, Signature: takesWords(3), Body: body},
-	)
+func guestOf(start, body code, further ...function) []byte {
+	return wasmtest.Module(append([]function{
+		{From: "harbor", Name: "ready", Signature: takesWords(1)},
+		{From: "harbor", Name: "call", Signature: harborImports["call"].signature},
+		{Name: startExport, Body: start}, {Name: callExport, Signature: takesWords(3), Body: body},
+	}, further...)...)
 }
 
 // show has a guest show the host some of its memory, and take the reply in the same place.
@@ -155,37 +152,18 @@ func faultOf(run func()) (fault app.Fault) {
 
 func TestAFaultOfTheHostIsNeverAResult(t *testing.T) {
 	for _, interpret := range []bool{false, true} {
-		stops, disk := 0, diskFault{errors.New("the disk has failed")}
-		p, err := Start(guestOf(ready, show(0, 0)), Options{Interpret: interpret, OnFault: func(error) { stops++ }})
+		disk := diskFault{errors.New("the disk has failed")}
+		p, err := Start(guestOf(ready, show(0, 0)), Options{Interpret: interpret})
 		require.NoError(t, err)
 		panicking := func(cause any) func() {
 			return func() { _, _ = p.Run(&Request{Fuel: someFuel, Host: hostFunc(func([]byte) []byte { panic(cause) })}) }
 		}
 		require.Equal(t, disk, faultOf(panicking(disk)))
-		require.ErrorContains(t, faultOf(panicking("a bug")), "the sandbox has failed: a bug")
+		require.ErrorContains(t, app.CatchSandboxFault(panicking("a bug")), "the sandbox has failed: a bug")
 		require.Empty(t, p.idle, "an instance that was not reset is not used again")
 		require.NoError(t, p.Close())
-		require.ErrorContains(t, faultOf(panicking(nil)), "closed", "no instance can be made")
-		require.Equal(t, 2, stops)
+		require.ErrorContains(t, app.CatchSandboxFault(panicking(nil)), "closed", "no instance can be made")
 	}
-}
-
-func TestAFaultEndsTheProcessThoughItsCallerRecovers(t *testing.T) {
-	const isChild = "HARBOR_TEST_FAULT"
-	if os.Getenv(isChild) != "" {
-		p := start(t, show(0, 0), true)
-		require.Error(t, faultOf(func() { _, _ = p.Run(&Request{Fuel: someFuel, Host: hostFunc(func([]byte) []byte { panic("a bug") })}) }))
-		time.Sleep(time.Minute)
-		return
-	}
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+t.Name())
-	child.Env = append(os.Environ(), isChild+"=1")
-	output, err := child.CombinedOutput()
-	if errors.Is(err, syscall.ENOEXEC) {
-		t.Skip("an emulated test cannot start itself")
-	}
-	require.Error(t, err)
-	require.Contains(t, string(output), "panic: the sandbox has failed: a bug")
 }
 
 func TestALongCallLetsGoCollectGarbage(t *testing.T) {
