@@ -31,6 +31,9 @@ var holdings = NewMap[holdingKey, uint64]("held")
 func (v *View) bank() *View {
 	inner := *v
 	inner.namespace = BankNamespace
+	if guest.IsInside {
+		inner.reader = &nodeBank
+	}
 	return &inner
 }
 

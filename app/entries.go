@@ -9,6 +9,9 @@ func (v *View) inNamespace(key []byte) []byte {
 	return append(append(v.scratch[:0], v.namespace...), key...)
 }
 
+// BankOf returns a view of the bank's entries, on the same budget.
+func BankOf(v *View) *View { return v.bank() }
+
 // GetEntry is Map.Get in bytes.
 func GetEntry(v *View, key []byte) (value []byte, found bool) { return v.get(v.inNamespace(key)) }
 

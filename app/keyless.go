@@ -21,11 +21,13 @@ var (
 func IsClosed(account chain.Address) bool { return slices.Contains(closed[:], account) }
 
 // IsHarbors reports whether an account is one of Harbor's own, which no key controls.
-func IsHarbors(account chain.Address) bool {
+func IsHarbors(account chain.Address) bool { return account == feePool || IsClosed(account) }
+
+func (c *Context) isHarborsOrUnopened(account chain.Address) bool {
 	if guest.IsInside {
 		return guest.Is(abi.IsHarbors, abi.Order{From: account})
 	}
-	return account == feePool || IsClosed(account)
+	return IsHarbors(account) || IsUnopened(&c.View, account)
 }
 
 // Serve tells the run whose block it is, so that it knows that application's accounts and whether it frees funds.
@@ -42,8 +44,7 @@ func (r *Run) Serve(a *Application) *Run {
 // shared one that has no keys on this ledger. It is false before version 3 of Harbor's rules.
 func (c *Context) IsKeyless(account chain.Address) bool {
 	isOwn := c.run.application.IsKeyless
-	// A module cannot read the bank, so there the node counts an unopened account among its own.
-	isHarbors := IsHarbors(account) || !guest.IsInside && IsUnopened(&c.View, account)
+	isHarbors := c.isHarborsOrUnopened(account)
 	return c.Rules >= chain.FairRules && (isHarbors || isOwn != nil && isOwn(&c.View, account))
 }
 

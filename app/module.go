@@ -12,6 +12,31 @@ import (
 // Inside a module, each method of the bank asks the node, which runs the same method there. So no module can make
 // funds, or depends on how the bank keeps them. These are the forms that the node's replies take.
 
+// A nodeState is one namespace of the entries that the node holds.
+type nodeState struct {
+	get, seek abi.Call
+	// namespace starts each key here, and the node's calls leave it out. The application's own is empty.
+	namespace string
+}
+
+var nodeBank = nodeState{abi.GetOfBank, abi.SeekOfBank, BankNamespace}
+
+func (s *nodeState) Get(key []byte) ([]byte, bool) {
+	return guest.Call(s.get, key[len(s.namespace):], nil, nil)
+}
+
+func (s *nodeState) Seek(prefix, from []byte) (key, value []byte, found bool) {
+	entry, found := guest.Call(s.seek, prefix[len(s.namespace):], from[len(s.namespace):], nil)
+	if !found {
+		return nil, nil, false
+	}
+	key, value = entry[1:1+int(entry[0])], entry[1+int(entry[0]):]
+	if s.namespace != "" {
+		key = append([]byte(s.namespace), key...)
+	}
+	return key, value, true
+}
+
 func askToWrite(key, value []byte) {
 	if value == nil {
 		guest.Call(abi.Delete, key, nil, nil)

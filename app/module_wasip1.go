@@ -48,7 +48,7 @@ func ServeModule(a *Application) {
 	}
 	s.Application, s.manifest = a, text
 	s.run = Run{meter: meter{left: math.MaxUint64}, application: a, value: s.value[:0]}
-	s.context = Context{View: View{reader: nodeState{}, meter: &s.run.meter, scratch: s.key[:0]}, run: &s.run}
+	s.context = Context{View: View{reader: &nodeState{get: abi.Get, seek: abi.Seek}, meter: &s.run.meter, scratch: s.key[:0]}, run: &s.run}
 	warmCommon()
 	guest.Serve(serve)
 }
@@ -61,19 +61,6 @@ func (o *Operation[T]) export() (abi.Operation, Step) {
 	s := &step[T]{operation: o}
 	s.warm()
 	return marks, s
-}
-
-// nodeState is the application's own entries, which the node holds.
-type nodeState struct{}
-
-func (nodeState) Get(key []byte) ([]byte, bool) { return guest.Call(abi.Get, key, nil, nil) }
-
-func (nodeState) Seek(prefix, from []byte) (key, value []byte, found bool) {
-	entry, found := guest.Call(abi.Seek, prefix, from, nil)
-	if !found {
-		return nil, nil, false
-	}
-	return entry[1 : 1+int(entry[0])], entry[1+int(entry[0]):], true
 }
 
 func serve(entry abi.Entry, index uint32, h *abi.Header, input []byte) {

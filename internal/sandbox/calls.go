@@ -38,7 +38,13 @@ func (s *session) serve(call abi.Call, a, b, c []byte) (reply []byte) {
 	case call < abi.Get:
 		return s.compute(call, a, b, c)
 	case call < abi.Balance:
-		return s.readEntry(call, a[:min(len(a), maxSoughtBytes)], b[:min(len(b), maxSoughtBytes)])
+		return s.readEntry(s.view, call == abi.Seek, a, b)
+	case call == abi.GetOfBank, call == abi.SeekOfBank:
+		need(s.view.Rules >= chain.GuardedRules)
+		return s.readEntry(app.BankOf(s.view), call == abi.SeekOfBank, a, b)
+	case call == abi.IsHarbors && s.context == nil && s.view.Rules >= chain.GuardedRules:
+		// Only modules that release 0.4.0 has built ask this outside a handler.
+		return yes(app.IsHarbors(abi.Read[abi.Order](a).From))
 	case call < abi.Set:
 		return s.readBank(call, abi.Read[abi.Order](a))
 	}
@@ -87,16 +93,17 @@ func (s *session) compute(call abi.Call, a, b, c []byte) []byte {
 	panic(errMisuse)
 }
 
-func (s *session) readEntry(call abi.Call, a, b []byte) []byte {
-	if call == abi.Get {
-		value, found := app.GetEntry(s.view, a)
+func (s *session) readEntry(v *app.View, seeks bool, a, b []byte) []byte {
+	a, b = a[:min(len(a), maxSoughtBytes)], b[:min(len(b), maxSoughtBytes)]
+	if !seeks {
+		value, found := app.GetEntry(v, a)
 		if len(value) == 0 {
 			return yes(found)
 		}
 		return value
 	}
 	need(bytes.HasPrefix(b, a))
-	if key, value, found := app.SeekEntry(s.view, a, b); found {
+	if key, value, found := app.SeekEntry(v, a, b); found {
 		return append(append(append(s.reply, byte(len(key))), key...), value...)
 	}
 	return nil

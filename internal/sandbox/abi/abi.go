@@ -58,7 +58,7 @@ const (
 	VerifyP256
 )
 
-// The calls that read. A key is without its namespace, so a module can name none but its own.
+// The calls that read. A key is without its namespace, so a module can name none but its own and the bank's.
 const (
 	Get  Call = 64 + iota // key
 	Seek                  // prefix, from. The reply is the key's length in a byte, the key and the value
@@ -73,6 +73,9 @@ const (
 	NextBalance
 	NextHolding
 	NextFeeCredit
+	// These are Get and Seek for the bank's entries, from version 6 of the rules.
+	GetOfBank
+	SeekOfBank
 )
 
 // The calls that need a block, which a query lacks.
@@ -87,7 +90,7 @@ const (
 	Sponsor
 	Send // an Order, memo. SentNumber then gives the transfer's number
 	SentNumber
-	IsHarbors
+	IsHarbors // also true of a shared account that has not been opened
 	WaiveVital
 	HasWaivedVital
 )

@@ -16,7 +16,7 @@ import (
 var Application = &app.Application{
 	Name: "sampler", Version: 2,
 	Operations: slices.Concat(items.Application.Operations, lending.Application.Operations[1:], []app.AnyOperation{Do, Verify, Slip, Later}),
-	Queries:    slices.Concat(items.Application.Queries, lending.Application.Queries, []app.AnyQuery{Survey, AskSlip, AskVerify}),
+	Queries:    slices.Concat(items.Application.Queries, lending.Application.Queries, []app.AnyQuery{Survey, Standing, AskSlip, AskVerify}),
 	IsKeyless: func(v *app.View, account chain.Address) bool {
 		return account == lending.Pool || notes.Has(v, "closed") && account[0]%2 == 0
 	},
@@ -128,6 +128,14 @@ func survey(v *app.View, from chain.Address) string {
 	}
 	return string(text)
 }
+
+// Standing reads what only the bank knows of an account.
+var Standing = app.NewQuery("standing", func(v *app.View, account chain.Address) (string, error) {
+	currency, _ := app.OwnCurrency.Answer(v, struct{}{})
+	bans, err := app.Bans.Answer(v, app.Ban{Asset: v.Currency()})
+	isIssuer := currency.Issue != nil && currency.Issue.Issuer == account
+	return fmt.Sprint(isIssuer, slices.Contains(bans.Frozen, account), app.IsHarbors(account)), err
+})
 
 type Signed struct{ Key, Message, Signature []byte }
 

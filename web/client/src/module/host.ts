@@ -14,12 +14,13 @@ const calls = {
   ...{ spend: 32, sha256: 33, verifyEd25519: 34, verifyP256: 35 },
   ...{ get: 64, seek: 65, balance: 66, hasAccount: 67, supply: 68, assetBalance: 69, feeCredit: 70 },
   ...{ port: 71, outgoing: 72, nextBalance: 73, nextHolding: 74, nextFeeCredit: 75 },
+  ...{ getOfBank: 76, seekOfBank: 77 },
 };
 
 /** Where the fields of an abi.Order lie. It starts with an account. */
 const [assetAt, amountAt, orderBytes] = [40, 48, 56];
 
-const [own, balances, holdings, credits] = ["a/", "b//", "b/held/", "b/credit/"];
+const [own, bank, balances, holdings, credits] = ["a/", "b/", "b//", "b/held/", "b/credit/"];
 
 const keyOf = (prefix: string, ...parts: Uint8Array[]) => concatBytes(utf8ToBytes(prefix), ...parts);
 const yesIf = (holds: boolean) => (holds ? new Uint8Array() : undefined);
@@ -93,6 +94,12 @@ export function hostOver(state: PartialState, ledger: number): Host {
     }
   };
 
+  const seek = (namespace: string, prefix: Uint8Array, from: Uint8Array) => {
+    const entry = state.seek(keyOf(namespace, prefix), keyOf(namespace, from));
+    const key = entry?.key.subarray(namespace.length);
+    return entry && key && concatBytes(Uint8Array.of(key.length), key, entry.value);
+  };
+
   return (call, a, b, c) => {
     switch (call) {
       case calls.spend:
@@ -105,11 +112,12 @@ export function hostOver(state: PartialState, ledger: number): Host {
         return verdictOf(() => a.length === 65 && p256.verify(c, b, a, { lowS: false }));
       case calls.get:
         return state.get(keyOf(own, a));
-      case calls.seek: {
-        const entry = state.seek(keyOf(own, a), keyOf(own, b));
-        const key = entry?.key.subarray(own.length);
-        return entry && key && concatBytes(Uint8Array.of(key.length), key, entry.value);
-      }
+      case calls.seek:
+        return seek(own, a, b);
+      case calls.getOfBank:
+        return state.get(keyOf(bank, a));
+      case calls.seekOfBank:
+        return seek(bank, a, b);
       default:
         return readBank(call, a);
     }
