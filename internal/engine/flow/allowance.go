@@ -30,6 +30,8 @@ type Outcome struct {
 	Spare int
 	// WasSkipped means that its first round was.
 	WasSkipped bool
+	// IsExhausted means that the rules left it no room, as when its work has run out, whatever its leader says of bytes.
+	IsExhausted bool
 	// Took is the time from the start of its round until it was saved, or 0 if that says nothing of the pace.
 	Took time.Duration
 }
@@ -43,6 +45,8 @@ type share struct {
 	saved, bytes float64
 	// excess counts the recent full blocks that no lost turn explains, and is negative after such a turn. Other blocks let it fade.
 	excess int
+	// fitted is the size of the last block that was exhausted, or 0. It doubles with each block that is not.
+	fitted int
 }
 
 // LaterBytes is how much a block of this leader should hold at a later height. The offers for that have not come yet,
@@ -84,6 +88,24 @@ func (w *Window) allow(last Outcome) Allowance {
 	// Where one node has a backlog many do, so it counts on no spare room. Full blocks take little of it.
 	if a.Backlog = int(float64(expected) * blocksUnderWay); a.IsFull {
 		a.Backlog /= 4
+	}
+	return s.withinRules(a, last, members)
+}
+
+// exhaustedBlocksHeld is a queue that is saved well within a minute. A door that shuts by its size is fair to a newcomer.
+const exhaustedBlocksHeld = 12
+
+// withinRules lowers an allowance to the node's part of what blocks have lately held, if the rules let them hold no more.
+func (s *share) withinRules(a Allowance, last Outcome, members int) Allowance {
+	if s.fitted *= 2; last.IsExhausted {
+		s.fitted = last.Bytes
+	} else if s.fitted > s.window {
+		s.fitted = 0
+	}
+	if s.fitted > 0 {
+		part := max(int(float64(s.fitted)*s.saved/max(s.bytes, 1)), s.fitted/members, 1)
+		a.Sure, a.Held = min(a.Sure, part), min(a.Held, part*exhaustedBlocksHeld)
+		a.Backlog = min(a.Backlog, a.Held)
 	}
 	return a
 }

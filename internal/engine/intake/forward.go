@@ -106,7 +106,7 @@ func (in *Pools) OnFinal(h *height.Height, executed *ledger.Executed, savedBytes
 	if in.turn = block; in.head.IsQuick() {
 		return
 	}
-	in.turn = flow.Outcome{}
+	in.turn, block.IsExhausted = flow.Outcome{}, executed.IsExhausted()
 	if proposal := h.Round.Block.Proposal(); proposal != nil && proposal.Lock == nil {
 		block.Spare = int(proposal.Spare)
 	}
