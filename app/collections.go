@@ -147,7 +147,7 @@ func (v *View) scan(prefix, from []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		for {
 			key, value, found := v.reader.Seek(prefix, from)
-			v.spend(len(value))
+			v.spendOnRead(len(value))
 			if !found {
 				return
 			}

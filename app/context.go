@@ -64,6 +64,21 @@ func (c *Context) write(key, value []byte) {
 	} else {
 		r.saved = r.saved[:0]
 	}
+	// This may panic, so the undo comes first.
+	if removed := w.valueEnd - w.keyEnd - len(value); removed >= bytesPerWork && c.Rules >= chain.GuardedRules {
+		c.spendOnRemoval(removed)
+	}
+}
+
+// mostRemovalWork lets a transaction delete the largest value.
+const mostRemovalWork = TxWork / 2
+
+// spendOnRemoval pays for the bytes that a write has taken out of the state, which are copied for the undo. A handler
+// that has read them has paid already.
+func (c *Context) spendOnRemoval(size int) {
+	paid := min(size, c.meter.read)
+	c.meter.read -= paid
+	c.charge(uint64(min((size-paid)/bytesPerWork, mostRemovalWork)))
 }
 
 var (

@@ -70,7 +70,7 @@ func (r *Run) Try(budget uint64, do func() error) (work uint64, err error) {
 			err = errOverrun
 		}
 		work = budget - r.meter.left
-		r.meter = meter{outer.left - work, outer.overrun}
+		r.meter = meter{outer.left - work, outer.overrun, outer.read}
 		if err != nil {
 			r.revert(writes)
 			r.events, r.growth = r.events[:events], growth

@@ -63,6 +63,8 @@ type View struct {
 type meter struct {
 	left    uint64
 	overrun bool
+	// read is the bytes that have been paid for as reads, and not yet been set against a value that a write removes.
+	read int
 }
 
 var errOverrun = ErrTooMuchWork.Because("it reads or writes more state than one call may")
@@ -90,7 +92,14 @@ type State interface{ view() *View }
 
 func (v *View) view() *View { return v }
 
-func (v *View) spend(size int) { v.charge(uint64(1 + size/256)) }
+const bytesPerWork = 256
+
+func (v *View) spend(size int) { v.charge(uint64(1 + size/bytesPerWork)) }
+
+func (v *View) spendOnRead(size int) {
+	v.spend(size)
+	v.meter.read += size
+}
 
 // Spend charges for work that the state does not show, at about 1 for each microsecond of
 // computing, so that a block of such operations is as quick as any other.
@@ -113,6 +122,6 @@ func (v *View) charge(cost uint64) {
 func (v *View) get(key []byte) ([]byte, bool) {
 	v.scratch = key[:0]
 	value, found := v.reader.Get(key)
-	v.spend(len(value))
+	v.spendOnRead(len(value))
 	return value, found
 }

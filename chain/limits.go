@@ -32,7 +32,13 @@ type BlockUse struct {
 	Work                      uint64
 	// Keys is 0 unless they are counted.
 	Keys int
+	// MostWork, if set, is a lower limit on Work than the usual one.
+	MostWork uint64
 }
+
+// MostModuleWork limits a turn of a ledger that runs a module, from GuardedRules on. A hostile module can make a unit of
+// work last 2.5 µs, so this is three quarters of the interval, and a slower validator has the rest to keep up in.
+func MostModuleWork(interval Duration) uint64 { return 300_000 * uint64(interval) / uint64(Second) }
 
 // MostKeys returns the number of keys at which the block is full.
 func (u *BlockUse) MostKeys() int { return baseKeys + u.TxBytes/txBytesPerKey }
@@ -43,7 +49,7 @@ func (u *BlockUse) HasRoom(rules uint32, txBytes int) bool {
 		return u.Txs < 32_768 && u.TxBytes+txBytes <= 5<<20 && u.Work < baseWork && u.ResultBytes < baseResultBytes
 	}
 	return u.Txs < MaxBlockTxs && u.TxBytes+txBytes <= MaxBlockTxBytes && u.Keys < u.MostKeys() &&
-		u.Work < u.grown(baseWork) && uint64(u.ResultBytes) < u.grown(baseResultBytes)
+		u.Work < u.grown(baseWork) && (u.MostWork == 0 || u.Work < u.MostWork) && uint64(u.ResultBytes) < u.grown(baseResultBytes)
 }
 
 func (u *BlockUse) grown(base uint64) uint64 {

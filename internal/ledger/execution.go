@@ -92,6 +92,7 @@ func (m *Machine) executionAfter(head *Head, draft *state.Draft, rules Rules, ti
 	x.run = app.NewRun(x.store()).Serve(rules.Application)
 	x.app = x.run.Context(app.Namespace, moment)
 	x.role = &Block{Context: x.run.Context(rules.Role.Namespace(), moment), Number: head.Height + 1, Previous: &head.Outcome, execution: x}
+	x.used.MostWork = x.mostWork()
 	return x
 }
 
@@ -193,7 +194,9 @@ func (x *execution) runEveryBlock() string {
 	x.watched = x.rules.Watch.take()
 	defer x.watched.release()
 	x.watched.begin(partEveryBlock, nil)
-	failure := x.runApplication(chain.Address{}, app.QueryWork, x.everyBlockWithinRoom)
+	unpaid := x.openUnpaidEvents()
+	failure := x.runApplication(chain.Address{}, app.QueryWork, unpaid.bound(x.everyBlockWithinRoom))
+	unpaid.store()
 	if x.watched.report(failure); x.role.Rules < chain.AssetRules {
 		return ""
 	}

@@ -81,8 +81,11 @@ func (x *execution) fit(growth int64, useReserve bool) error {
 
 // chargeGrowth holds what a transaction has added to the limit and the price.
 func (x *execution) chargeGrowth(tx decodedTx, growth int64) error {
-	if growth <= 0 || !x.app.HasWaivedVital() && !slices.ContainsFunc(tx.steps, func(step app.Step) bool { return !step.IsVital() }) {
+	if growth <= 0 {
 		return nil
+	}
+	if !x.app.HasWaivedVital() && !slices.ContainsFunc(tx.steps, func(step app.Step) bool { return !step.IsVital() }) {
+		return x.fitVital(tx.Tx)
 	}
 	if err := x.fit(growth, growth < app.EntryOverhead); err != nil {
 		return err

@@ -37,6 +37,8 @@ type storedTurn struct {
 var (
 	// openTurnCell is zero after a full block.
 	openTurnCell = app.NewCell[storedTurn]("open-turn")
+	// turnKeysCell has the keys that an open turn has touched, from GuardedRules on.
+	turnKeysCell = app.NewCell[uint64]("turn-keys")
 	// fullSignersCell has the signers of the last full block, while quick blocks of another set follow it.
 	fullSignersCell = app.NewCell[[]chain.Validator]("full-signers")
 )
@@ -137,8 +139,12 @@ func (x *execution) beginFull(attendance *chain.Certificate) error {
 // keepTurnOpen completes the head of a quick block.
 func (h *Head) keepTurnOpen(c *app.Context, parent *Head, used chain.BlockUse) {
 	h.Outcome, h.Absent, h.Rota, h.quickBlocks = parent.Outcome, parent.Absent, parent.Rota, parent.quickBlocks+1
-	// Keys are counted anew in each block. A node that restarts could not know which have been seen.
-	used.Keys = 0
+	// A key counts again in each block that touches it. A node that restarts could not know which have been seen.
+	if h.Rules < chain.GuardedRules {
+		used.Keys = 0
+	} else if used.Keys > 0 {
+		turnKeysCell.Set(c, uint64(used.Keys))
+	}
 	h.open = openTurn{parent.LastFull(), parent.FullSigners(), used}
 	openTurnCell.Set(c, storedTurn{h.open.after, uint64(used.Txs), uint64(used.TxBytes), uint64(used.ResultBytes), used.Work})
 	if !parent.IsQuick() && !sameSet(h.open.signers, h.Signers) {
@@ -158,6 +164,9 @@ func (h *Head) endTurn(c *app.Context, parent *Head, leader string, attendance *
 	if h.turnRota(c, parent, leader); !parent.IsQuick() {
 		return
 	}
+	if parent.open.used.Keys > 0 {
+		turnKeysCell.Set(c, 0)
+	}
 	if openTurnCell.Set(c, storedTurn{}); !sameSet(parent.FullSigners(), parent.Signers) {
 		fullSignersCell.Set(c, nil)
 	}
@@ -171,6 +180,7 @@ func (h *Head) loadTurn(v *app.View, quickBlocks uint64) (err error) {
 	}
 	h.quickBlocks++
 	h.open = openTurn{stored.After, h.Signers, chain.BlockUse{Txs: int(stored.Txs), TxBytes: int(stored.TxBytes), ResultBytes: int(stored.ResultBytes), Work: stored.Work}}
+	h.open.used.Keys = int(turnKeysCell.Get(v))
 	if members := fullSignersCell.Get(v); len(members) > 0 {
 		h.open.signers, err = chain.NewSet(members)
 	}

@@ -11,6 +11,14 @@ import (
 )
 
 func TestTheLimitOnKeysIsTheSameForEachQuickBlockAlsoAfterARestart(t *testing.T) {
+	requireQuickBlocksTake(t, chain.ProvenRules, [3]int{6, 6, 6})
+}
+
+func TestFromVersionSixTheLimitOnKeysHoldsForAWholeTurn(t *testing.T) {
+	requireQuickBlocksTake(t, chain.GuardedRules, [3]int{6, 0, 0})
+}
+
+func requireQuickBlocksTake(t *testing.T, rules uint32, txs [3]int) {
 	read := app.NewOperation("read", func(c *app.Context, page uint32) error {
 		for key := range uint32(3000) {
 			blobs.Get(c, page*3000+key)
@@ -18,7 +26,7 @@ func TestTheLimitOnKeysIsTheSameForEachQuickBlockAlsoAfterARestart(t *testing.T)
 		return nil
 	})
 	for _, restarts := range []bool{false, true} {
-		n := ledgertest.New(t, ledgertest.Config{Application: &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{read}}})
+		n := ledgertest.New(t, ledgertest.Config{Rules: rules, Application: &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{read}}})
 		launch := n.NewLedger("quick")
 		launch.BlockGap = 100
 		quick := n.LaunchAs(launch)
@@ -30,7 +38,7 @@ func TestTheLimitOnKeysIsTheSameForEachQuickBlockAlsoAfterARestart(t *testing.T)
 				quick.Send("alice", read.With(8*block+page))
 			}
 			require.NoError(t, quick.MakeQuickBlock())
-			if require.Len(t, quick.Last().Body.Txs, 6, "restarts: %t", restarts); restarts {
+			if require.Len(t, quick.Last().Body.Txs, txs[block], "restarts: %t", restarts); restarts {
 				quick.Restart()
 			}
 		}

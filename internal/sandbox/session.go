@@ -122,6 +122,9 @@ func (s *session) run(p *part, input []byte) (work uint64, _ error) {
 	s.spare = app.WorkLeft(s.view) - budget
 	r.Entry, r.Index, r.Input, r.Fuel, r.Host = p.entry, p.index, input, int64(budget*s.fuelPerWork), s
 	fuel, err := p.program.Run(r)
+	if isRepeated(p.entry) && s.view.Rules >= chain.GuardedRules {
+		fuel = max(fuel-overheadFuel(err), 0)
+	}
 	if s.settle(fuel); p.observe != nil {
 		p.observe(Usage{Part: p.name, Fuel: r.Fuel - fuel, Limit: int64(p.work * s.fuelPerWork)})
 	}
@@ -131,6 +134,17 @@ func (s *session) run(p *part, input []byte) (work uint64, _ error) {
 		err = failureOf(trap)
 	}
 	return budget - uint64(fuel)/s.fuelPerWork, err
+}
+
+// isRepeated reports whether a block can call an entry thousands of times, however few bytes it has.
+func isRepeated(entry abi.Entry) bool { return entry >= abi.OnArrival && entry <= abi.CheckMove }
+
+// overheadFuel pays for the node's own part in a call: its start and reset, and the stack trace of one that was stopped.
+func overheadFuel(stop error) int64 {
+	if stop != nil {
+		return 60 * FuelPerWork
+	}
+	return FuelPerWork
 }
 
 func failureOf(trap *vm.Trap) error {
