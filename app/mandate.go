@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"harbor/chain"
+	"harbor/internal/sandbox/guest"
 )
 
 // This file is for programs that run applications.
@@ -19,6 +20,9 @@ func (r *Run) HasRekeyed() bool { return r.hasRekeyed }
 
 // HasKeychain reports whether an account has been given a keychain. It may run for every payment, so it allocates nothing.
 func HasKeychain(v *View, account chain.Address) bool {
+	if guest.IsInside {
+		return keychains.Has(v.bank(), account)
+	}
 	_, found := v.get(append(append(append(v.scratch[:0], BankNamespace...), keychains.prefix...), account[:]...))
 	return found
 }

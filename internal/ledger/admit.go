@@ -80,8 +80,10 @@ func (g *Gate) Admit(tx *chain.Tx) (pledge Pledge, err error) {
 	if g.machine.rules.Watch.barsEntry(tx) {
 		return Pledge{}, errQuarantined
 	}
-	runFor(tx, func() { pledge, err = g.admit(tx) })
-	g.version.Check()
+	fault := app.CatchSandboxFault(func() { runFor(tx, func() { pledge, err = g.admit(tx) }) })
+	if g.version.Check(); fault != nil {
+		return Pledge{}, fault
+	}
 	return pledge, err
 }
 

@@ -102,9 +102,9 @@ func (x *execution) react(t chain.Transfer, reaction func(*app.Context, chain.Tr
 	calls := x.rules.Watch.take()
 	defer calls.release()
 	calls.begin(partArrival, nil)
-	c := x.run.Context(app.Namespace, x.role.Moment)
+	c, events := x.run.Context(app.Namespace, x.role.Moment), len(x.run.Events())
 	work, err := x.try(app.ArrivalWork, func() error { return reaction(c, t) })
-	x.arrivals.work += work
+	x.arrivals.work += work + x.reactionEventWork(events)
 	calls.report(err)
 	return err
 }

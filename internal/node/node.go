@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/engine"
 	"harbor/internal/engine/trace"
@@ -87,8 +88,13 @@ func (n *Node) with(call func(*engine.Engine)) {
 	if n.engine != nil {
 		began := time.Now()
 		n.stopIfUntrusted(chain.TimeOf(began))
-		// The failed read has stopped the node already, and the engine is amid an event.
-		if state.Caught(func() { call(n.engine) }) != nil {
+		var unread error
+		fault := app.CatchSandboxFault(func() { unread = state.Caught(func() { call(n.engine) }) })
+		if fault != nil {
+			n.stop(fault)
+		}
+		// A failed read has stopped the node too, and the engine is amid an event.
+		if fault != nil || unread != nil {
 			n.engine.Stop()
 		}
 		if held := int64(time.Since(began)); held > n.longestHold.Load() {

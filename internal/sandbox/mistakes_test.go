@@ -201,3 +201,14 @@ func TestANodeThatDisagreesWithACertifiedBlockRunsItAgainInterpreted(t *testing.
 		require.Error(t, err)
 	}
 }
+
+func TestAHookPaysForItsStartAndForBeingStopped(t *testing.T) {
+	work := func(rules uint32, state app.Reader) uint64 {
+		v := app.NewView(state, app.Namespace, app.Moment{Rules: rules})
+		_ = compiled(t).Application.CheckMove(v, app.Movement{Amount: 1})
+		return app.QueryWork - app.WorkLeft(v)
+	}
+	for more, state := range map[uint64]app.Reader{1: emptyState{}, 60: brokenStore{cause: app.ErrNotAllowed}} {
+		require.Equal(t, work(chain.ProvenRules, state)+more, work(chain.GuardedRules, state))
+	}
+}
