@@ -15,7 +15,7 @@ import (
 
 func TestAModuleSeesTheIssuerTheFrozenAndHarborsOwnAccounts(t *testing.T) {
 	module, alice, bob := compiled(t).Application, ledgertest.Address("alice"), ledgertest.Address("bob")
-	n := ledgertest.New(t, ledgertest.Config{Consumers: []string{"one"}, Application: module, Issues: map[string]app.Issue{"one": {Issuer: alice, Symbol: "USD"}}})
+	n := ledgertest.New(t, ledgertest.Config{Consumers: []string{"one"}, Application: module, Issues: map[string]app.Issue{"one": {Issuer: alice, Symbol: "USD", Cap: chain.MaxAmount}}})
 	n.Step()
 	l := n.Consumer("one")
 	l.Send("alice", app.Freeze.With(app.Freezing{Account: bob, Frozen: true}))

@@ -2,6 +2,7 @@ package modules
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"runtime/debug"
 	"time"
@@ -34,8 +35,12 @@ func Loader(h home.Home, log *slog.Logger) Load {
 func ConfinedLoader(h home.Home, own shelf.Shelf, log *slog.Logger) Load {
 	shared := ShelfOf(h)
 	source := Source{own, func(ctx context.Context, hash chain.Hash) ([]byte, error) {
-		if code, err := shared.Read(hash); err == nil {
+		code, err := shared.Read(hash)
+		if err == nil {
 			return code, nil
+		}
+		if errors.Is(err, shelf.ErrDamaged) {
+			log.Warn("fetching a copy of the module for this node", "cause", err)
 		}
 		return fetch(ctx, h, hash)
 	}}

@@ -133,8 +133,9 @@ func (s *service) describeBlock(height uint64, from, count int, deadline time.Ti
 		}
 		response.DeliveriesJson = append(response.DeliveriesJson, string(text))
 	}
+	budget := &argumentsBudget{deadline: deadline}
 	for index := from; index < min(from+count, len(body.Txs)); index++ {
-		tx, err := s.decodeTx(body.Txs[index], record.Header.Time, deadline)
+		tx, err := s.decodeTx(body.Txs[index], record.Header.Time, budget)
 		if err != nil {
 			return err
 		}

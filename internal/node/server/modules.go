@@ -18,6 +18,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger"
 	"harbor/internal/node/waitingroom"
+	"harbor/internal/sandbox/shelf"
 	"harbor/internal/storage/state"
 )
 
@@ -41,11 +42,11 @@ func (s *service) GetModule(_ context.Context, request *harborv1.GetModuleReques
 	if s.options.Modules == "" {
 		return lacking
 	}
-	file, err := s.options.Modules.Open(hash)
-	if errors.Is(err, fs.ErrNotExist) && s.options.OwnModules != "" {
-		file, err = s.options.OwnModules.Open(hash)
+	file, err := s.options.Modules.OpenSound(hash)
+	if err != nil && s.options.OwnModules != "" {
+		file, err = s.options.OwnModules.OpenSound(hash)
 	}
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, shelf.ErrDamaged) {
 		return lacking
 	} else if err != nil {
 		return s.diskError(err)

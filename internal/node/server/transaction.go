@@ -17,6 +17,27 @@ import (
 // arguments, before any client has given up.
 const argumentsLimit = time.Second
 
+// mostArgumentsBytes is for all arguments of one answer, which may grow to twice that as they are escaped.
+const mostArgumentsBytes = 16 << 20
+
+// An argumentsBudget is what one answer may spend on showing arguments.
+type argumentsBudget struct {
+	deadline  time.Time
+	usedBytes int
+}
+
+// take returns what show gives, unless that does not fit.
+func (b *argumentsBudget) take(show func() []byte) []byte {
+	if b.usedBytes >= mostArgumentsBytes {
+		return nil
+	}
+	text := show()
+	if b.usedBytes += len(text); b.usedBytes > mostArgumentsBytes {
+		return nil
+	}
+	return text
+}
+
 func (s *service) GetTransaction(ctx context.Context, request *harborv1.GetTransactionRequest) (*harborv1.GetTransactionResponse, error) {
 	id, err := api.ParseTxID(request.Id)
 	if err != nil {
@@ -69,11 +90,11 @@ func (s *service) describeSaved(saved outcome, deadline time.Time, response *har
 		return err
 	}
 	response.Status, response.Block = api.SavedStatus(response.Result.Result.Failure), block.header
-	response.Transaction, err = s.decodeTx(body.Txs[saved.index], record.Header.Time, deadline)
+	response.Transaction, err = s.decodeTx(body.Txs[saved.index], record.Header.Time, &argumentsBudget{deadline: deadline})
 	return err
 }
 
-func (s *service) decodeTx(raw []byte, savedAt chain.Time, deadline time.Time) (*harborv1.Transaction, error) {
+func (s *service) decodeTx(raw []byte, savedAt chain.Time, budget *argumentsBudget) (*harborv1.Transaction, error) {
 	tx, err := chain.ParseTx(s.node.Genesis().Network, raw)
 	if err != nil {
 		return nil, err
@@ -81,10 +102,12 @@ func (s *service) decodeTx(raw []byte, savedAt chain.Time, deadline time.Time) (
 	head, _ := s.node.Head()
 	return api.Transaction(tx, func(operation chain.Operation) []byte {
 		// Each call of a module ends, but a block may need thousands.
-		if s.runsModule() && time.Now().After(deadline) || !head.Tenure.Reads(operation.Kind, savedAt, s.node.Genesis().Module) {
+		if s.runsModule() && time.Now().After(budget.deadline) || !head.Tenure.Reads(operation.Kind, savedAt, s.node.Genesis().Module) {
 			return nil
 		}
-		return s.marshalers.Arguments(s.node.Rules().After(head).Application, operation, deadline)
+		return budget.take(func() []byte {
+			return s.marshalers.Arguments(s.node.Rules().After(head).Application, operation, budget.deadline)
+		})
 	}), nil
 }
 

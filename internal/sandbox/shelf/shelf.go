@@ -9,6 +9,7 @@
 package shelf
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -44,17 +45,35 @@ func (s Shelf) Open(hash chain.Hash) (*os.File, error) {
 	return file, nil
 }
 
-// Read returns a module, unless its file is absent or damaged.
-func (s Shelf) Read(hash chain.Hash) ([]byte, error) {
+// ErrDamaged means that a file's hash is not its name.
+var ErrDamaged = errors.New("damaged")
+
+// OpenSound is Open for a file that is not damaged. It leaves the file's offset at the end.
+func (s Shelf) OpenSound(hash chain.Hash) (*os.File, error) { return s.check(hash, io.Discard) }
+
+func (s Shelf) check(hash chain.Hash, copyTo io.Writer) (*os.File, error) {
 	file, err := s.Open(hash)
 	if err != nil {
 		return nil, err
 	}
-	code, err := io.ReadAll(io.LimitReader(file, chain.MaxModuleBytes))
-	if err == nil && sha256.Sum256(code) != hash {
-		err = fmt.Errorf("%s is damaged", file.Name())
+	sum := sha256.New()
+	if _, err = io.Copy(io.MultiWriter(sum, copyTo), io.LimitReader(file, chain.MaxModuleBytes)); err == nil && chain.Hash(sum.Sum(nil)) != hash {
+		err = fmt.Errorf("%s is %w", file.Name(), ErrDamaged)
 	}
-	return code, errors.Join(err, file.Close())
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// Read returns a module, unless its file is absent or damaged.
+func (s Shelf) Read(hash chain.Hash) ([]byte, error) {
+	var code bytes.Buffer
+	file, err := s.check(hash, &code)
+	if err != nil {
+		return nil, err
+	}
+	return code.Bytes(), file.Close()
 }
 
 // Put stores a module as one that waits. Sweep may delete it until Keep is called.
