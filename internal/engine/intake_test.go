@@ -221,13 +221,20 @@ func TestOneSendersCostlyTransactionsKeepOthersOutOfOneBlockAtMost(t *testing.T)
 		for range 2000 {
 			costly = append(costly, c.payment(func(body *chain.TxBody) { body.Operations = []chain.Operation{toil.With(struct{}{})} }))
 		}
-		c.comingLeader().take(costly...)
+		// After the first such block, a node refuses those that might expire.
+		taken := 0
+		for _, admission := range c.comingLeader().submit(rawOf(costly)...) {
+			if admission.Err == nil {
+				taken++
+			}
+		}
+		require.Equal(t, height == 4, taken == len(costly))
 		c.pass(400 * time.Millisecond)
 		for _, l := range distant {
 			require.NoError(t, c.members[l.to].Receive(idOf(l.from), l.raw))
 		}
 		distant = nil
-		require.Less(t, c.txsIn(height), len(costly))
+		require.Less(t, 2*c.txsIn(height), taken, "a block more of them is left waiting")
 	}
 	require.False(t, entry.Pending(honest.ID))
 }
