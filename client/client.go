@@ -35,8 +35,7 @@ type Options struct {
 	// Applications are those whose queries this program runs. Query then proves that a ledger has not moved past
 	// their versions. For any other query of an upgraded ledger, it can only check that the node's answer agrees.
 	Applications []*app.Application
-	// Unproven, if set, is told each time that the word of a ledger's nodes stands in for a proof of its newest
-	// block. That happens only with nodes of release 0.3.0, before version 5 of the rules. Calls may overlap.
+	// Deprecated: Unproven is never called, since no node's word stands in for a proof.
 	Unproven func(ledger string)
 }
 
@@ -78,7 +77,7 @@ func New(profile Profile, options Options) (*Client, error) {
 		}
 	}
 	pool := c.nodesOf(chain.ProviderName, Known{}).Following(&c.moved, urls...)
-	c.verifier = verify.NewNetwork(verify.Config{Memory: memory{c}, Applications: options.Applications, Unproven: options.Unproven, Now: time.Now}, pool)
+	c.verifier = verify.NewNetwork(verify.Config{Memory: memory{c}, Applications: options.Applications, Now: time.Now}, pool)
 	c.registry = standing.NewRegistry(c.verifier)
 	c.anyProvider = c.newLedger(pool)
 	if c.provider = c.anyProvider; options.Node != "" {

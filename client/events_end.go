@@ -68,12 +68,10 @@ func (r *eventReader) awaitEnd(ctx context.Context) error {
 // checkReached returns the newest block that an inquiry proves, unless the cursor is past it.
 func (r *eventReader) checkReached(ctx context.Context, inquiry *standing.Inquiry) (uint64, error) {
 	end, err := inquiry.Reach(ctx)
-	switch isPast := r.filter.After.isPast(max(end.Height, r.highestGiven())); {
+	switch {
 	case err != nil:
 		return 0, fmt.Errorf("there may be more events after %v, since %w", r.filter.After, err)
-	case isPast && end.Unproven:
-		return 0, fmt.Errorf("%w: no node of %v gave a block after %d, and cursor %v is later", ErrUnknownStanding, r.ledger, end.Height, r.filter.After)
-	case isPast:
+	case r.filter.After.isPast(max(end.Height, r.highestGiven())):
 		// Saying nothing would let an exchange with another network's cursor miss every deposit.
 		return 0, fmt.Errorf("cursor %v is past the newest block of %s, %d; check that it is this ledger's", r.filter.After, r.ledger.name, end.Height)
 	}
@@ -84,9 +82,6 @@ func (r *eventReader) checkReached(ctx context.Context, inquiry *standing.Inquir
 // cursor leads back from a successor, so nothing but a proof will do.
 func (r *eventReader) findUnnamedHandover(ctx context.Context) error {
 	end, err := r.ledger.tracker.Inquire().Standing(ctx)
-	if err == nil && end.Unproven {
-		err = fmt.Errorf("%w, since its nodes are of release 0.3.0", ErrUnknownStanding)
-	}
 	if err != nil {
 		return r.unreadable(err)
 	}

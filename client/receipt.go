@@ -155,7 +155,20 @@ func (r *Receipt) checkComplete() error {
 // VerifyReceipt checks every field of a receipt. It needs a node only if the profile does not know
 // the ledger yet, or the validator set has moved far from the checkpoint, in either direction, and the
 // block is not among the profile's ProvenBlocks.
+//
+// It returns *Undone for a success past its ledger's end, if the provider shows that within a moment. Only VerifyReceiptAnew rules that out.
 func (c *Client) VerifyReceipt(ctx context.Context, r *Receipt) error {
+	if err := c.verifyFields(ctx, r); err != nil || !r.Succeeded() {
+		return err
+	}
+	ledger, err := c.LedgerByID(ctx, r.Header.Ledger)
+	if err != nil {
+		return err
+	}
+	return ledger.keptBy(new(ledger.tracker.Recorded(ctx)), nil, r.Height)
+}
+
+func (c *Client) verifyFields(ctx context.Context, r *Receipt) error {
 	if err := r.checkComplete(); err != nil {
 		return err
 	}
@@ -193,7 +206,7 @@ func (c *Client) VerifyReceipt(ctx context.Context, r *Receipt) error {
 // It returns *Undone for the true receipt of a success that a takeover has undone, and ErrUnchecked if that cannot be told, as offline.
 func (c *Client) VerifyReceiptAnew(ctx context.Context, r *Receipt) error {
 	if r.checkComplete() != nil || r.Header.Network != c.network {
-		return c.VerifyReceipt(ctx, r)
+		return c.verifyFields(ctx, r)
 	}
 	ledger, err := c.LedgerByID(ctx, r.Header.Ledger)
 	if err != nil {
@@ -207,7 +220,7 @@ func (c *Client) VerifyReceiptAnew(ctx context.Context, r *Receipt) error {
 	} else {
 		fate, unknown = ledger.tracker.Fate(ctx)
 	}
-	if err := c.VerifyReceipt(ctx, r); err != nil || !r.Succeeded() {
+	if err := c.verifyFields(ctx, r); err != nil || !r.Succeeded() {
 		return err
 	}
 	return ledger.keptBy(&fate, unknown, r.Height)

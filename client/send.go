@@ -49,7 +49,7 @@ func (l *Ledger) Send(ctx context.Context, tx *chain.Tx) (*Receipt, error) {
 		err     error
 	}
 	done := make(chan outcome, 1)
-	sender := l.NewSender(SenderOptions{})
+	sender := l.NewSender(SenderOptions{Unchecked: true})
 	defer sender.Close()
 	if err := sender.Send(tx, AnyNode, func(receipt *Receipt, err error) { done <- outcome{receipt, err} }); err != nil {
 		return nil, err
@@ -59,10 +59,8 @@ func (l *Ledger) Send(ctx context.Context, tx *chain.Tx) (*Receipt, error) {
 	}
 	select {
 	case o := <-done:
-		if err := l.checkSuccess(ctx, o.receipt); errors.Is(err, ErrUnchecked) {
-			return nil, &Undecided{tx.ID, err}
-		} else if err != nil {
-			return nil, fmt.Errorf("transaction %v is saved, but %w", tx.ID, err)
+		if err := l.checkSuccess(ctx, o.receipt); err != nil {
+			return nil, notKept(tx.ID, err)
 		}
 		return o.receipt, l.blameRetirement(ctx, o.err)
 	case <-ctx.Done():

@@ -45,6 +45,9 @@ type SenderOptions struct {
 	MaxPending int
 	// Refused, if set, sees every refusal that any node gives, also one that is tried again.
 	Refused func(*Refusal)
+	// Unchecked reports a success without the proof that no takeover has undone it. That saves a block or two for transactions
+	// that this process has not just signed. Turn it on only if you call Ledger.CheckKept yourself. See journal/bug-sender-calls-undone-payment-saved.md.
+	Unchecked bool
 }
 
 // A Sender has many transactions in flight, over one stream to each entry node. It sends the same
@@ -66,6 +69,8 @@ type Sender struct {
 	routing
 	chains
 	settling bool
+	// unconfirmed are the successes that await the ledger's fate.
+	unconfirmed []conclusion
 	// ended holds outcomes until mu is released, because a callback may call Send.
 	ended []func()
 }
@@ -130,7 +135,7 @@ func (s *Sender) start(one Sending, now time.Time) error {
 		// Its absence here would pass for proof that it was never saved.
 		return fmt.Errorf("the transaction was signed for ledger %d, not for %v; send it there, opened by that id, which also tells whether it was saved",
 			one.Tx.Ledger, s.ledger)
-	case len(s.flights) >= s.options.MaxPending:
+	case len(s.flights)+len(s.unconfirmed) >= s.options.MaxPending:
 		return ErrBusy
 	case s.flights[one.Tx.ID] != nil:
 		return ErrDuplicate
@@ -169,6 +174,10 @@ func (s *Sender) finish(f *flight, receipt *Receipt, err error) {
 	s.ground(f)
 	delete(s.flights, f.tx.ID)
 	s.unlink(f)
+	if receipt != nil && receipt.Succeeded() && !s.options.Unchecked {
+		s.confirm(conclusion{flight: f, receipt: receipt})
+		return
+	}
 	s.ended = append(s.ended, func() { f.done(receipt.withMemoOf(f.tx), s.ledger.unlessForeign(f.tx, err)) })
 }
 

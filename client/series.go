@@ -55,7 +55,7 @@ func (l *Ledger) SendSeries(ctx context.Context, key Signer, drafts []Draft) ([]
 	if err != nil {
 		return nil, &SeriesError{Err: l.blameRetirement(ctx, err)}
 	}
-	s := series{sender: l.NewSender(SenderOptions{Persist: true}), key: key, prices: prices}
+	s := series{sender: l.NewSender(SenderOptions{Persist: true, Unchecked: true}), key: key, prices: prices}
 	defer s.sender.Close()
 	receipts, stop := s.run(ctx, drafts)
 	if len(receipts) > 0 {

@@ -13,7 +13,7 @@ import (
 var ErrUnknownStanding = standing.ErrUnknown
 
 // A Standing is a light.Standing: a ledger's State, and the Height and Hash of its newest block or, if it has ended,
-// of the last that counts. With Unproven it has no state, and is only the word of nodes of release 0.3.0.
+// of the last that counts.
 type Standing = standing.Standing
 
 // Standing proves how far the ledger had got when the call began. On a running ledger that takes a block or two.

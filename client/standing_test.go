@@ -155,18 +155,11 @@ func TestAPaymentAndAPlainReadAskForNoStanding(t *testing.T) {
 	require.Equal(t, opening, w.provider.Calls.Load())
 }
 
-func TestTheWordOfOlderNodesEndsAReaderButRefusesNoCursor(t *testing.T) {
+func TestANodesWordEndsNoReaderUnderEarlierRules(t *testing.T) {
 	w := newLagged(t, "quill", chain.StrictRules)
-	w.stuck.Behave(servertest.Conduct{Lagging: true, CatchingUp: true, Old: true})
-	w.current.Behave(servertest.Conduct{Old: true})
-	w.provider.Behave(servertest.Conduct{Old: true})
-	var isTold atomic.Bool
-	quill := w.at(client.Options{Unproven: func(string) { isTold.Store(true) }}, w.stuck.URL, w.current.URL)
-	count, err := depositsAfter(t, quill, 0)
-	require.NoError(t, err)
-	require.Equal(t, 20, count)
-	require.True(t, isTold.Load())
-	_, err = depositsAfter(t, quill.At(w.current.URL), w.last+2)
+	w.stuck.Behave(servertest.Conduct{Lagging: true, Old: true})
+	w.provider.Kill()
+	_, _, err := readEvents(t, w.at(client.Options{}, w.stuck.URL), client.EventFilter{OneLedger: true})
 	require.ErrorIs(t, err, client.ErrUnknownStanding)
 }
 

@@ -2,9 +2,11 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harbor/api"
@@ -132,4 +134,21 @@ func TestWithoutTheProviderAClockThatShowsTheTimeOfTheLastBlockLeavesASuccessUnc
 	w.provider.Kill()
 	status := w.undoneAt(0)
 	require.Equal(t, client.StatusUnchecked, status)
+}
+
+func TestNeitherASenderNorVerifyReceiptCallsAnUndonePaymentASuccess(t *testing.T) {
+	w := newRenamed(t)
+	c := w.user(w.provider)
+	found, err := c.Open("quill", 1, 1).Transaction(t.Context(), w.undone.ID, 0)
+	require.NoError(t, err)
+	assert.ErrorAs(t, c.VerifyReceipt(t.Context(), found.Receipt), new(*client.Undone))
+	// A new client gives the provider only a moment.
+	assert.Eventually(t, func() bool {
+		return errors.As(w.user(w.provider).VerifyReceipt(t.Context(), found.Receipt), new(*client.Undone))
+	}, time.Minute, 100*time.Millisecond)
+
+	sender, outcome := w.user(w.provider).Open("quill", 1, 1).NewSender(client.SenderOptions{}), make(chan error, 1)
+	defer sender.Close()
+	require.NoError(t, sender.Send(w.undone, client.AnyNode, func(_ *client.Receipt, err error) { outcome <- err }))
+	assert.ErrorAs(t, <-outcome, new(*client.Undone))
 }

@@ -90,7 +90,7 @@ func (i *Inquiry) ownStanding(ctx context.Context) (Standing, error) {
 		return Standing{}, err
 	}
 	header := &newest.Header.Header
-	return Standing{light.Standing{State: newest.State, Height: header.Height, Hash: header.Hash()}, newest.State == light.Unknown}, nil
+	return Standing{Standing: light.Standing{State: newest.State, Height: header.Height, Hash: header.Hash()}}, nil
 }
 
 // run lets each witness end the other's turn, once that could add nothing.

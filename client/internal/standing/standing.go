@@ -23,7 +23,7 @@ var ErrUnknown = errors.New("the ledger's standing is unknown")
 // A Standing says how far a ledger had got when a nonce was drawn.
 type Standing struct {
 	light.Standing
-	// Unproven means that Height is only the word of nodes of release 0.3.0. The state is then light.Unknown.
+	// Deprecated: Unproven is always false.
 	Unproven bool `json:"unproven,omitempty"`
 }
 

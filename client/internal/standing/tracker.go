@@ -60,6 +60,11 @@ type known struct {
 	mu   sync.Mutex
 	fate Fate
 	at   time.Time
+	// glimpsed is the furthest fate that Recorded has read, and glimpsedAt when it last tried.
+	glimpsed   Fate
+	glimpsedAt time.Time
+	// glimpsing guards those two, and is held while the provider is asked.
+	glimpsing sync.Mutex
 }
 
 // learn returns what is known afterwards. Nothing takes back a retirement or a successor.
@@ -133,13 +138,14 @@ func (t *Tracker) since(then time.Time) time.Duration {
 // Fate returns the ledger's fate, by a proof that may have been kept. That of a ledger on its way out is not
 // reused, since a takeover could follow it at any moment.
 func (t *Tracker) Fate(ctx context.Context) (Fate, error) {
-	if fate, isKept := t.lasting(); isKept {
+	if fate, isKept := t.Lasting(); isKept {
 		return fate, nil
 	}
 	return t.join().Fate(ctx)
 }
 
-func (t *Tracker) lasting() (Fate, bool) {
+// Lasting returns what Fate would, if that needs no new proof.
+func (t *Tracker) Lasting() (Fate, bool) {
 	fate, isKept := t.kept()
 	return fate, isKept && (fate.Successor != nil || fate.State != provider.StateRetiring && !fate.IsRetired())
 }
@@ -179,9 +185,31 @@ func (t *Tracker) Glimpse(ctx context.Context) (verify.Answer[Fate], error) {
 	return verify.Answer[Fate]{Value: fate, Height: answer.Height, Time: answer.Time}, err
 }
 
+// Recorded returns the furthest fate that is known once the provider has had a moment. It is for a caller that must
+// also work without a network, so it asks at most once in each KeptFor.
+func (t *Tracker) Recorded(ctx context.Context) Fate {
+	proven, isKept := t.Lasting()
+	if isKept {
+		return proven
+	}
+	k := t.known
+	k.glimpsing.Lock()
+	defer k.glimpsing.Unlock()
+	if t.since(k.glimpsedAt) >= t.registry.network.KeptFor() {
+		if answer, _ := nodes.Briefly(context.WithoutCancel(ctx), t.Glimpse); answer.Value.IsLaterThan(&k.glimpsed) {
+			k.glimpsed = answer.Value
+		}
+		k.glimpsedAt = t.registry.network.Now()
+	}
+	if proven.IsLaterThan(&k.glimpsed) {
+		return proven
+	}
+	return k.glimpsed
+}
+
 // FindEnd has the ledger know its last block that counts, or proves that the provider names none.
 func (t *Tracker) FindEnd(ctx context.Context) error {
-	if _, isKept := t.lasting(); isKept || t.ledger.HasEnded() {
+	if _, isKept := t.Lasting(); isKept || t.ledger.HasEnded() {
 		return nil
 	}
 	// An end is for ever, so only its absence needs a date.

@@ -40,9 +40,7 @@ type Config struct {
 	Memory Memory
 	// Applications are those whose queries this program runs.
 	Applications []*app.Application
-	// Unproven, if set, is told each time that a node's word stands in for a proof.
-	Unproven func(ledger string)
-	Now      func() time.Time
+	Now          func() time.Time
 }
 
 // A Network is what the ledgers of one client share. It is safe for concurrent use.

@@ -26,7 +26,7 @@ const (
 
 // A Newest is a block that was the ledger's newest, or had yet to come, when a nonce was drawn.
 type Newest struct {
-	// State is light.Running or light.Stopped. It is light.Unknown for the mere word of a node of release 0.3.0.
+	// State is light.Running or light.Stopped.
 	State  light.State
 	Header *Header
 	// At is when KeptFor begins.
@@ -67,20 +67,16 @@ func (l *Ledger) ProveNewest(ctx context.Context) (*Newest, error) {
 	rand.Read(nonce[:])
 	drawn := l.network.Now()
 	request := &harborv1.GetStandingRequest{Nonce: nonce.String(), WaitMs: uint32(max(api.StandingWait, 3*interval).Milliseconds())}
-	asking, older := hearOlderNodes(ctx, l)
-	defer older.stop()
 	timing := nodes.Timing{Wait: usualProof, Extra: 2 * interval, Widening: true}
-	newest, err := nodes.AskTimed(asking, l.Pool, timing, func(ctx context.Context, n *nodes.Node) (*Newest, error) {
+	newest, err := nodes.AskTimed(ctx, l.Pool, timing, func(ctx context.Context, n *nodes.Node) (*Newest, error) {
 		response, err := n.Service().GetStanding(ctx, request)
 		if err != nil {
-			return nil, older.hear(ctx, n, err)
+			return nil, err
 		}
 		return l.believeStanding(ctx, n, nonce, response)
 	})
 	if err != nil {
-		if newest = older.word(); newest == nil {
-			return nil, err
-		}
+		return nil, err
 	}
 	if newest.At = l.network.Now(); Elapsed(drawn, newest.At) > longestProof {
 		newest.At = drawn.Add(longestProof)

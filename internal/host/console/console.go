@@ -33,25 +33,17 @@ type Console struct {
 	connection *home.Connection
 	// unlocked holds private keys by public key, since opening one takes a second and may ask a person.
 	unlocked sync.Map
-	unproven sync.Once
 }
 
 // Connect returns the run's one client, for the home's network and the --node flag. What it learns
 // is saved when the command ends.
 func (c *Console) Connect() (_ *client.Client, err error) {
 	if c.connection == nil {
-		if c.connection, err = c.Home.Connect(client.Options{Node: c.Node, Applications: c.Applications, Unproven: c.noteUnproven}); err != nil {
+		if c.connection, err = c.Home.Connect(client.Options{Node: c.Node, Applications: c.Applications}); err != nil {
 			return nil, err
 		}
 	}
 	return c.connection.Client, nil
-}
-
-// noteUnproven also writes with --json, so that a script's log shows it.
-func (c *Console) noteUnproven(ledger string) {
-	c.unproven.Do(func() {
-		fmt.Fprintf(c.Err, "Until its validators upgrade, %s cannot prove which block is its newest, so that is its nodes' word.\n", ledger)
-	})
 }
 
 // Print writes a command's result: with --json the value on one line, and otherwise what describe

@@ -280,7 +280,7 @@ func (b *Batch) send(ctx context.Context, ledger *client.Ledger, open []*Payment
 	if len(open) == 0 {
 		return nil
 	}
-	sender := ledger.NewSender(client.SenderOptions{Persist: true})
+	sender := ledger.NewSender(client.SenderOptions{Persist: true, Unchecked: true})
 	defer sender.Close()
 	defer context.AfterFunc(ctx, sender.Close)()
 	var waiting sync.WaitGroup

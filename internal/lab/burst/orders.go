@@ -106,7 +106,7 @@ func awaitBlock(ctx context.Context, ledger *client.Ledger) error {
 }
 
 func submit(ctx context.Context, ledger *client.Ledger, txs []*chain.Tx) (perBlock map[uint64]int, failure error) {
-	sender := ledger.NewSender(client.SenderOptions{Persist: true})
+	sender := ledger.NewSender(client.SenderOptions{Persist: true, Unchecked: true})
 	defer sender.Close()
 	var mutex sync.Mutex
 	perBlock, slots, nodes := map[uint64]int{}, make(chan struct{}, inFlight), len(ledger.Nodes())

@@ -51,7 +51,7 @@ func startDriver(r *Run, target Target, http *http.Client) *driver {
 		entries: newPopularity(len(target.Ledger.Nodes()), rand.New(rand.NewPCG(config.Seed, ^uint64(target.Ledger.Domain().Ledger)))),
 		figures: r.summary.Ledger(target.Ledger.Name()), seen: map[chain.Header]bool{}, newBlock: sleep.NewBell(),
 	}
-	d.sender = target.Ledger.NewSender(client.SenderOptions{Persist: !config.Impatient, Refused: d.countRefusal})
+	d.sender = target.Ledger.NewSender(client.SenderOptions{Persist: !config.Impatient, Refused: d.countRefusal, Unchecked: true})
 	for _, l := range lanesOf(target.Rate, config.Share, config.Shares) {
 		signed := make(chan *flight, 1+int(target.Rate*signAhead.Seconds())/l.stride)
 		r.planning.Go(func() { d.sign(l, signed) })

@@ -78,7 +78,7 @@ func (c *Config) enrol(ctx context.Context) (map[chain.Address]keyring, error) {
 }
 
 func (c *Config) enrolOn(ctx context.Context, target *Target, keyrings map[chain.Address]keyring) (err error) {
-	sender, domain := target.Ledger.NewSender(client.SenderOptions{Persist: true}), target.Ledger.Domain()
+	sender, domain := target.Ledger.NewSender(client.SenderOptions{Persist: true, Unchecked: true}), target.Ledger.Domain()
 	defer sender.Close()
 	defer context.AfterFunc(ctx, sender.Close)()
 	var sendings []client.Sending

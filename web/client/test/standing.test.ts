@@ -163,18 +163,14 @@ test("nodes of a ledger on rules 5 cannot pass for old ones, whose word would en
   await assert.rejects((await feigning.ledger(1)).standing(), UnreachableError);
 });
 
-test("on rules 4, old nodes' word ends a reader, but refuses no cursor", async (t) => {
+test("on rules 4 too, no node's word ends a reader or refuses a cursor", async (t) => {
   t.mock.getter(ProvenState.prototype, "rules", () => 4);
-  const quill = await through(({ name, pass }) =>
-    name === "GetStanding" ? refusal("unimplemented", 501) : pass(),
-  ).ledger(1);
-  const { id, height } = await payOn(quill, account);
-  assert.equal((await quill.standing()).state, "unproven");
-  assert.deepEqual(await deposits(quill, `${height}:0@1`), [id]);
-  const marks = [];
-  for await (const { unproven } of quill.events({ after: `${height}:0@1` })) marks.push(unproven);
-  assert.deepEqual(marks.slice(-2), [undefined, true]);
-  await assert.rejects(deposits(quill, "999999:0@1"), UnreachableError);
+  const feigning = through(
+    ({ name, ledger, pass }) => (name === "GetStanding" && ledger === 1 ? refusal("unimplemented", 501) : pass()),
+    3000,
+  );
+  const read = async (after?: string) => deposits(await feigning.ledger(1), after);
+  await Promise.all([undefined, "999999:0@1"].map((after) => assert.rejects(read(after), UnreachableError)));
 });
 
 test("silence leaves a receipt undecided, unless the caller says that it is offline", async () => {

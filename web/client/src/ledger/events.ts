@@ -20,7 +20,7 @@ class PrunedError extends UnreachableError {}
 export interface EventPage {
   events: PlacedEvent[];
   cursor: string;
-  /** Marks one last, empty page, if the pages end on the word of nodes of release 0.3.0. There may be more events. */
+  /** @deprecated It is never set, since no node's word ends the pages. */
   unproven?: true;
 }
 
@@ -116,9 +116,7 @@ export class EventReader {
       }
     }
     await proving;
-    if (isPast(cursor, ledger.history.highest) && goal?.state !== "ended") refuseCursor(ledger, goal);
-    if (goal?.state === "unproven")
-      yield { events: [], cursor: cursorAt(ledger.id, cursor.height, cursor.passed), unproven: true };
+    if (isPast(cursor, ledger.history.highest) && goal?.state !== "ended") refuseCursor(ledger);
     return undefined;
   }
 
@@ -129,7 +127,7 @@ export class EventReader {
     if (!isAhead() || (await this.#fateOf(ledger, start)).end) return;
     if (isAhead()) await nodes.ask((attempt) => history.header(attempt, 0), signal);
     const standing = isAhead() && (await prover.standing(signal));
-    if (standing && standing.state !== "ended" && isAhead()) refuseCursor(ledger, standing);
+    if (standing && standing.state !== "ended" && isAhead()) refuseCursor(ledger);
   }
 
   /** Returns a ledger's fate, or throws if that forbids going on from a cursor. */
@@ -196,12 +194,7 @@ export class EventReader {
   }
 }
 
-function refuseCursor({ name, history }: Entry, standing?: Standing): never {
-  if (standing?.state === "unproven") {
-    throw new UnreachableError(
-      `no node of ${name} has reached the cursor, and none can prove which block is the newest`,
-    );
-  }
+function refuseCursor({ name, history }: Entry): never {
   throw new RangeError(
     `the cursor is past the newest block of ${name}, ${history.highest}; check that it is this ledger's`,
   );

@@ -20,9 +20,8 @@ export interface Standing {
    * - `running`: the block became final after you asked.
    * - `stopped`: no later block was final when you asked. One may follow at any moment.
    * - `ended`: the provider has recorded the block as the last that counts.
-   * - `unproven`: only nodes of release 0.3.0 answered, and the height is their word.
    */
-  state: "running" | "stopped" | "ended" | "unproven";
+  state: "running" | "stopped" | "ended";
   height: number;
   /** The block's hash. An old takeover recorded none. */
   hash?: string;

@@ -53,10 +53,8 @@ export class FateProver {
   async fateWithEnd(signal?: AbortSignal, since?: Moment): Promise<Fate> {
     const fate = await this.fate(signal, since);
     if (!fate.successor || fate.end) return fate;
-    const standing = this.#stop ?? (await this.standing(signal));
-    if (standing.state === "unproven") throw new UnreachableError(`no node proves where ${this.#source.name} ended`);
-    this.#stop = standing;
-    return { ...fate, end: standing };
+    this.#stop ??= await this.standing(signal);
+    return { ...fate, end: this.#stop };
   }
 
   /** Returns the standing as of this call. */

@@ -5,7 +5,6 @@ import { ValidatorSet } from "../chain/set.js";
 import { DoubtedSetError, decide, type Newest, type Proof } from "../light/standing.js";
 import { type Attempt, callTimeoutMs, checkServes } from "../nodes/nodes.js";
 import type { History, Source } from "../verify/history.js";
-import { askOldNodesToo } from "./unproven.js";
 
 /** A proof takes up to two blocks. A node gets three, and never less than this. */
 const shortestWaitMs = 5000;
@@ -32,7 +31,7 @@ export async function proveNewest(source: Source, signal?: AbortSignal): Promise
   const waitMs = Math.max(3 * Math.min(Number(settings?.blockIntervalMs ?? 0), longestIntervalMs), shortestWaitMs);
   const prove = async (attempt: Attempt) =>
     judge(source, nonce, await fetchProof(source, attempt, { nonce, waitMs }), attempt.options.signal);
-  return askOldNodesToo(source, prove, signal, pace);
+  return nodes.ask(prove, signal, pace);
 }
 
 async function fetchProof({ history }: Source, attempt: Attempt, request: { nonce: string; waitMs: number }) {

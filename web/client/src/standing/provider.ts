@@ -11,7 +11,6 @@ import type { Guarantor } from "../verify/trust.js";
 import { Inquiry } from "./inquiry.js";
 import { holderOf, type LedgerRecord, recordOf } from "./lineage.js";
 import { proveNewest } from "./proof.js";
-import { refuseOldWord } from "./unproven.js";
 
 const renewEveryMs = 60_000;
 
@@ -66,7 +65,7 @@ export class Provider implements Guarantor {
   async isLiable(madeAt: number, signal?: AbortSignal): Promise<boolean> {
     const isAboveHorizon = () => madeAt >= this.source.history.maturedThrough;
     // Any header can show that a set has been paid. Only the newest shows that it has not.
-    if (isAboveHorizon()) refuseOldWord(await this.recent(signal));
+    if (isAboveHorizon()) await this.recent(signal);
     return isAboveHorizon();
   }
 

@@ -35,8 +35,7 @@ export interface Source {
 
 /** Reads one ledger's headers and results from a node, and throws unless they verify. */
 export class History {
-  /** The highest version of Harbor's rules in a proven state, and the highest `matured_through` in a header. */
-  rules = 0;
+  /** The highest `matured_through` in a header. */
   maturedThrough = 0;
   #seen: Seen;
   #end = Number.POSITIVE_INFINITY;
@@ -103,9 +102,7 @@ export class History {
     const { block, proof } = await attempt.service.query(message, attempt.options);
     const signed = await this.believe(attempt, block);
     if (signed.header.height < lowest) throw new Error(`it is behind height ${lowest}`);
-    const state = new ProvenState(signed, proof);
-    this.rules = Math.max(this.rules, state.rules);
-    return state;
+    return new ProvenState(signed, proof);
   }
 
   /** Returns a consumer's genesis, which its first header proves. */
