@@ -164,7 +164,7 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 	}); err != nil {
 		return err
 	}
-	status, err := r.ledger.Status(ctx)
+	status, err := r.ledger.PricedStatus(ctx)
 	if err != nil {
 		return err
 	}
@@ -180,9 +180,10 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 	if err := r.checkFunds(ctx, unpaid, status.Terms.Fee); err != nil {
 		return err
 	}
+	checked := r.operationOfRows(ctx)
 	return r.batch.Pay(ctx, r.ledger, func(payment *payouts.Payment) (*chain.Tx, error) {
 		pay := r.pay(payment.To, payment.Amount)
-		if _, err := payments.Application.Operation(pay.Kind).Decode(pay.Body); err != nil {
+		if _, err := checked.Decode(pay.Body); err != nil {
 			r.p.Progress("Row %d is not sent: %v.", payment.Row, err)
 			return nil, payouts.ErrInvalidRow
 		}
@@ -193,6 +194,15 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 			r.p.Progress("%s of %s rows are paid.", console.Amount(uint64(report.Paid)), console.Amount(uint64(report.Rows)))
 		}
 	})
+}
+
+// operationOfRows returns the ledger's own code for a row's operation, or else the built-in one. A builder's may refuse more.
+func (r *batchRun) operationOfRows(ctx context.Context) app.AnyOperation {
+	kind := r.pay(chain.Address{}, 1).Kind
+	if own, _ := r.p.applicationOf(ctx, r.ledger, (*client.Ledger).DescribeUnverified); own != nil && own.Operation(kind) != nil {
+		return own.Operation(kind)
+	}
+	return payments.Application.Operation(kind)
 }
 
 // checkFunds refuses to begin what the sender cannot finish.
@@ -237,6 +247,9 @@ func (r *batchRun) orFirstFailure(err error) error {
 		return err
 	}
 	first := r.batch.Unpaid()[0]
+	if first.Refusal != nil {
+		return fmt.Errorf("row %d: %w", first.Row, first.Refusal)
+	}
 	return fmt.Errorf("row %d has %s", first.Row, describeOutcome(first.Outcome))
 }
 

@@ -174,7 +174,7 @@ func (s *sending) sign(ctx context.Context, ledger *client.Ledger, key client.Si
 func (s *sending) likelyFee(ctx context.Context, ledger *client.Ledger) uint64 {
 	brief, cancel := context.WithTimeout(ctx, offlineAfter)
 	defer cancel()
-	if status, err := ledger.Status(brief); err == nil {
+	if status, err := ledger.PricedStatus(brief); err == nil {
 		return status.MaxFee(s.draft.Operations)
 	}
 	// Any guess could be too low by the time that it is sent. Only a quorum's vote can raise a fee.

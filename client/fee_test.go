@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/api/harborv1"
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
@@ -57,5 +58,25 @@ func TestTheDefaultFeeCoversAMintToManyNewPlayers(t *testing.T) {
 		receipt, err := tessel.Send(t.Context(), tx)
 		require.NoError(t, err)
 		require.Empty(t, receipt.Failure)
+	}
+}
+
+func TestAFalseStatusDoesNotLowerWhatAPaymentOffers(t *testing.T) {
+	w := serveWorld(t, servertest.NewOf(t, ledgertest.Config{Start: chain.TimeOf(time.Now().Add(-time.Minute)), Consumers: []string{"quill"}, Fee: 2}))
+	w.Edit(func(n *ledgertest.Network) {
+		launch := n.NewLedger("tessel")
+		launch.Terms.Fee, launch.StateTerms.Price = 5, 3
+		n.LaunchAs(launch)
+		n.Step()
+	})
+	c := w.connect(w.profile(), client.Options{})
+	for ledger, want := range map[*client.Ledger]uint64{c.Provider(): 2, c.Open("tessel", 2, 2): 5 + 4*3} {
+		liar := w.Serve(ledger.Name())
+		lieIn(func(r *harborv1.GetStatusResponse) { r.Terms.Fee, r.StatePrice = 0, 0 })(liar)
+		// The proof gets only a moment.
+		require.Eventually(t, func() bool {
+			tx, err := ledger.At(liar.URL).Sign(t.Context(), alice, client.Draft{Operations: pay(bob, 1)})
+			return err == nil && tx.MaxFee == want
+		}, 30*time.Second, 100*time.Millisecond, ledger.Name())
 	}
 }

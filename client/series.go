@@ -51,7 +51,7 @@ func (l *Ledger) SendSeries(ctx context.Context, key Signer, drafts []Draft) ([]
 			return nil, &SeriesError{Err: fmt.Errorf("draft %d has an After, which only the first of a series may have", i)}
 		}
 	}
-	prices, err := l.Status(ctx)
+	prices, err := l.PricedStatus(ctx)
 	if err != nil {
 		return nil, &SeriesError{Err: l.blameRetirement(ctx, err)}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -55,6 +56,19 @@ func (l *Ledger) Status(ctx context.Context) (*Status, error) {
 	return nodes.AskFresh(ctx, l.pool, 0, l.askStatus, func(s *Status) (uint64, bool) {
 		return s.Height, s.Node.GetCaughtUp() && l.client.verifier.SeemsRecent(s.Time)
 	})
+}
+
+// PricedStatus is Status for a caller who signs. Its fee and price of state are proven, since a transaction that
+// offers too little is never saved. They stay a node's word only if no proof comes within a moment, as before the first block.
+func (l *Ledger) PricedStatus(ctx context.Context) (*Status, error) {
+	status, err := l.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if prices, err := nodes.Briefly(ctx, l.verifier.Prices); err == nil {
+		status.Terms.Fee, status.StatePrice = prices.Fee, *cmp.Or(prices.State, &status.StatePrice)
+	}
+	return status, nil
 }
 
 func (l *Ledger) askStatus(ctx context.Context, n *nodes.Node) (*Status, error) {

@@ -37,6 +37,8 @@ type Payment struct {
 	To     chain.Address `json:"to"`
 	Amount uint64        `json:"amount"`
 	Outcome
+	// Refusal is set if nodes have called its open transaction invalid in this run. That proves no outcome.
+	Refusal error `json:"-"`
 
 	place int
 	// open is its newest transaction, while that has no proven outcome.
@@ -199,7 +201,7 @@ func (b *Batch) Settle(ctx context.Context, c *client.Client, ledger *client.Led
 		return errors.Join(err, b.checkKept(ctx, ledger))
 	}
 	open := stillOpen(b.Payments)
-	err := b.send(ctx, ledger, open, isUnsaved)
+	err := b.sendPastRefusals(ctx, ledger, open)
 	if err := b.checkKept(ctx, ledger); err != nil {
 		return err
 	}
@@ -232,7 +234,7 @@ func (b *Batch) payDue(ctx context.Context, ledger *client.Ledger, sign func(*Pa
 			if err := b.prepare(group, sign); err != nil {
 				return err
 			}
-			if err := b.send(ctx, ledger, stillOpen(group), isUnsaved); err != nil {
+			if err := b.sendPastRefusals(ctx, ledger, stillOpen(group)); err != nil {
 				return err
 			}
 			progress()
@@ -243,7 +245,7 @@ func (b *Batch) payDue(ctx context.Context, ledger *client.Ledger, sign func(*Pa
 }
 
 // ErrInvalidRow is what a signer returns for a row that every node would refuse. The row fails with nothing
-// signed: a refusal proves no outcome, so its transaction would stay open and hold up the rows after it.
+// signed: a refusal proves no outcome, so its transaction would stay open.
 var ErrInvalidRow = errors.New("no ledger would take the payment")
 
 // prepare gives each valid payment a transaction of its own, which may then be sent.
@@ -274,6 +276,16 @@ func isUnsaved(err error) bool {
 	return errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrVoid)
 }
 
+// sendPastRefusals is send, except that a row which the application refuses stays open, and holds up no other.
+func (b *Batch) sendPastRefusals(ctx context.Context, ledger *client.Ledger, open []*Payment) error {
+	err := b.send(ctx, ledger, open, isUnsaved)
+	isHeldUp := func(p *Payment) bool { return p.Refusal == nil }
+	if errors.As(err, new(*client.Refusal)) && !slices.ContainsFunc(stillOpen(open), isHeldUp) {
+		return nil
+	}
+	return err
+}
+
 // send notes the proven outcomes of some open payments. It fails if any stays open. provesUnpaid tells
 // which errors rule a payment out.
 func (b *Batch) send(ctx context.Context, ledger *client.Ledger, open []*Payment, provesUnpaid func(error) bool) error {
@@ -289,12 +301,17 @@ func (b *Batch) send(ctx context.Context, ledger *client.Ledger, open []*Payment
 		waiting.Add(1)
 		sendings[i] = client.Sending{Tx: p.open, Entry: client.AnyNode, Done: func(receipt *client.Receipt, err error) {
 			defer waiting.Done()
-			switch {
+			p.Refusal = nil
+			switch refusal, isRefused := errors.AsType[*client.Refusal](err); {
 			case receipt != nil:
 				p.open, p.Outcome = nil, Outcome{receipt.Status, receipt.ID, receipt.Height, receipt.Failure}
 			case provesUnpaid(err):
 				p.open, p.Status = nil, api.StatusExpired
 			default:
+				// Every other refusal is about the sender or the ledger.
+				if isRefused && refusal.Code == api.RefusedOperation {
+					p.Refusal = refusal
+				}
 				failures[i] = fmt.Errorf("row %d: %w", p.Row, err)
 			}
 		}}

@@ -59,6 +59,9 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 		if head.Domain.Ledger != chain.ProviderID {
 			consumer.TermsOf(reader, moment.Rules)
 			ledger.TenureOf(reader, moment.Rules)
+			if query.Name() == app.Supply.Name() {
+				consumer.StatePriceOf(reader, moment.Rules)
+			}
 			response.LeaseEndMs, response.NodeTimeMs = uint64(head.LeaseEnd), uint64(chain.TimeOf(time.Now()))
 		}
 		if err := s.answer(application, query, request, reader, moment, response); err != nil {
