@@ -47,5 +47,8 @@ const (
 // RefusedUnauthorized is the code of refusal for a transaction whose keys cannot act for its sender or its payer.
 const RefusedUnauthorized = "not_authorized"
 
+// RefusedOperation is the code of refusal for an operation that is unknown, or could never succeed.
+const RefusedOperation = "invalid_operation"
+
 // RefusedAfter is the code of refusal for a transaction whose predecessor can no longer be saved.
 const RefusedAfter = "after_failed"

@@ -146,11 +146,10 @@ func (c *Client) isJustSigned(tx *chain.Tx) bool {
 	return isOwn && verify.Elapsed(at, time.Now()) < c.verifier.KeptFor()/2
 }
 
-// Sign signs a draft for this ledger. Without a MaxFee it asks a node for the ledger's prices, which
-// is safe because a false answer cannot raise what is charged.
+// Sign signs a draft for this ledger. Without a MaxFee it allows for the ledger's present prices.
 func (l *Ledger) Sign(ctx context.Context, key Signer, draft Draft) (*chain.Tx, error) {
 	if draft.MaxFee == 0 {
-		status, err := l.Status(ctx)
+		status, err := l.PricedStatus(ctx)
 		if err != nil {
 			return nil, l.blameRetirement(ctx, err)
 		}

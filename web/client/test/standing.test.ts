@@ -5,7 +5,8 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { connect, GetBlocksResponseSchema, GetHeaderRequestSchema } from "../src/api.js";
+import { connect, GetBlocksResponseSchema, GetHeaderRequestSchema, GetStatusResponseSchema } from "../src/api.js";
+import { bodyOf, readBody } from "../src/chain/transaction.js";
 import { Client, Key, type Ledger, type Profile, parseTransaction, pay, UnreachableError } from "../src/index.js";
 import type { Attempt } from "../src/nodes/nodes.js";
 import { History } from "../src/verify/history.js";
@@ -277,6 +278,22 @@ test("a proof that leaves out the milestones does not show that there are none",
   assert.throws(() => milestoneIn(root, Buffer.from(`00${root}`, "hex"), 1), /leaves out/);
   const wanted = Number(block?.header?.height) > 1024 ? 1024 : undefined;
   assert.equal(milestoneIn(root, proof, 1)?.height, wanted);
+});
+
+test("a false status does not set what a payment offers", async () => {
+  const lying = through(async ({ name, pass }) => {
+    if (name !== "GetStatus") return pass();
+    const status = fromBinary(GetStatusResponseSchema, new Uint8Array(await (await pass()).arrayBuffer()));
+    Object.assign(status.terms ?? {}, { fee: 777n });
+    return answer(toBinary(GetStatusResponseSchema, { ...status, statePrice: 777n }));
+  });
+  for (const id of [0, 1]) {
+    const offer = async (client: Client) =>
+      readBody(bodyOf((await (await client.ledger(id)).sign(alice, { operations: [pay(account, 1)] })).bytes)).maxFee;
+    const right = await offer(new Client(profile));
+    // The proof gets only a moment.
+    await eventually("the offer is the proven one", async () => (await offer(lying)) === right);
+  }
 });
 
 test("a payment and a reader wait for a new ledger's first block", async () => {

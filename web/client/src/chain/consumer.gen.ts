@@ -60,3 +60,9 @@ export const readProgress = (r: Reader) => ({
     Hash: r.hex(32),
   },
 });
+
+/** Reads Go's chain.StateTerms. */
+export const readStateTerms = (r: Reader) => ({
+  LimitMiB: r.uint(),
+  Price: r.bigint(),
+});

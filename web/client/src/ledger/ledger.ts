@@ -19,6 +19,7 @@ import { type EventOptions, type EventPage, EventReader } from "./events.js";
 import { FormCheck } from "./forms.js";
 import { checkKept, findLastChance } from "./kept.js";
 import { fetchPreview, type Preview } from "./preview.js";
+import { likelyCost, provePrices } from "./prices.js";
 import { Dispatch } from "./send.js";
 
 /** What a Client knows of a Ledger that it hands out. */
@@ -76,7 +77,7 @@ export class Ledger {
   }
 
   /**
-   * Signs a draft. Without a `maxFee` it asks a node for the prices; a false answer cannot raise what is charged. It then
+   * Signs a draft. Without a `maxFee` it allows for the ledger's present prices. It then
    * also throws an ArgumentError for a built-in operation that this ledger reads differently. With one, `send` does.
    */
   async sign(signer: Signer, draft: Draft, options: Cancellable = {}): Promise<Transaction> {
@@ -104,8 +105,9 @@ export class Ledger {
   async #checkAndPrice(draft: Draft, options: Cancellable): Promise<number> {
     await this.#confirmName(options.signal);
     const checked = this.#forms.check(builtInKinds(draft.operations), options.signal);
-    const [status] = await Promise.all([this.statusUnverified(options), checked]);
-    return draft.maxFee ?? likelyCost(status, draft);
+    const proving = draft.maxFee === undefined && provePrices(this.#source, options.signal);
+    const [{ terms, statePrice }, proven] = await Promise.all([this.statusUnverified(options), proving, checked]);
+    return draft.maxFee ?? likelyCost({ fee: terms?.fee ?? 0n, statePrice, ...proven }, draft);
   }
 
   /**
@@ -247,13 +249,4 @@ function isLeased({
   // A node of release 0.3.0 shows no lease.
   if (!leaseEndMs) return !isOldMs(Number(timeMs));
   return [timeMs, nodeTimeMs, Date.now()].every((now) => now <= leaseEndMs);
-}
-
-/** The fee, and the price of the state that a draft is likely to add: 32 times its operations' bytes, and 4 KiB for each. */
-function likelyCost(
-  { terms, statePrice }: { terms?: { fee: bigint } | undefined; statePrice: bigint },
-  draft: Draft,
-): number {
-  const growth = draft.operations.reduce((sum, { body }) => sum + 4096 + 32 * body.length, 0);
-  return Math.min(Number(terms?.fee ?? 0) + Math.floor(growth / 1024) * Number(statePrice), Number.MAX_SAFE_INTEGER);
 }
