@@ -48,6 +48,7 @@ type lane struct {
 	greeted bool
 	// shunsShared means that the connection which the client's calls share has gone silent.
 	shunsShared bool
+	window      window
 
 	// flights are those that rely on this node.
 	flights flightSet
@@ -150,7 +151,9 @@ func (s *Sender) closed(lane *lane, err error) {
 	s.mu.Lock()
 	defer s.unlock()
 	now, inUse := time.Now(), lane.oldestRequest() != nil || len(lane.flights) > 0
-	if dial, ok := errors.AsType[*net.OpError](err); ok && dial.Op == "dial" {
+	dial, isOfSocket := errors.AsType[*net.OpError](err)
+	neverLeft := isOfSocket && dial.Op == "dial"
+	if neverLeft {
 		for _, unsent := range lane.unanswered {
 			for _, t := range unsent.flights {
 				t.flight.written--
@@ -159,6 +162,7 @@ func (s *Sender) closed(lane *lane, err error) {
 	}
 	lane.hangUp, lane.greeted, lane.queued, lane.unanswered = nil, false, request{}, nil
 	lane.streams, lane.heldUp = lane.streams+1, 0
+	lane.window = lane.window.next(inUse && !neverLeft && !errors.Is(err, errRedial))
 	switch {
 	case s.ctx.Err() != nil:
 	case errors.Is(err, errRedial):
@@ -195,7 +199,7 @@ func (s *Sender) write(ctx context.Context, lane *lane, stream *pipeline) {
 func (s *Sender) nextRequest(lane *lane) (message *harborv1.WatchRequest, more bool) {
 	s.mu.Lock()
 	defer s.unlock()
-	if lane.queued.since.IsZero() {
+	if lane.queued.since.IsZero() || len(lane.queued.flights) > 0 && !lane.window.hasRoom() {
 		return nil, false
 	}
 	message = new(harborv1.WatchRequest)
@@ -203,7 +207,7 @@ func (s *Sender) nextRequest(lane *lane) (message *harborv1.WatchRequest, more b
 		message.HeartbeatMs, message.Compact = uint32(heartbeat.Milliseconds()), true
 	}
 	sent, rest, now := request{since: lane.queued.since}, lane.queued.flights, time.Now()
-	for size := 0; len(rest) > 0 && len(sent.flights) < api.MaxBatch && size < api.MaxRequestBytes/2; rest = rest[1:] {
+	for size := 0; len(rest) > 0 && len(sent.flights) < api.MaxBatch && size < api.MaxRequestBytes/2 && lane.window.hasRoom(); rest = rest[1:] {
 		if f := rest[0].flight; f.ticket == rest[0].number {
 			backlog := now.Sub(f.started) > backlogAfter
 			if len(sent.flights) > 0 && backlog != message.Backlog {
@@ -212,6 +216,7 @@ func (s *Sender) nextRequest(lane *lane) (message *harborv1.WatchRequest, more b
 			message.Backlog = backlog
 			sent.flights, message.Transactions = append(sent.flights, rest[0]), append(message.Transactions, f.tx.Raw)
 			size += len(f.tx.Raw)
+			lane.window.carry(len(f.tx.Raw))
 			f.forgetHold(lane)
 			f.holds = append(f.holds, hold{lane, lane.streams})
 			f.written++
@@ -243,6 +248,10 @@ func (s *Sender) read(ctx context.Context, lane *lane, n *nodes.Node, progress *
 	}
 	s.mu.Lock()
 	defer s.unlock()
+	if !lane.window.hasRoom() {
+		lane.wake.Ring()
+	}
+	lane.window.credit(progress, len(receipts))
 	s.served(lane, receipts, now)
 	if progress.AnswersRequest {
 		if err := s.answered(lane, progress, now); err != nil {
