@@ -147,6 +147,16 @@ var Propose = NewOperation("harbor-propose", func(c *Context, p Proposing) error
 	return nil
 }).SinceRules(chain.ProvenRules)
 
+// ProposesKeys is for programs that run applications. It reports whether a transaction only proposes a change of keys.
+func ProposesKeys(tx *chain.Tx) bool {
+	if len(tx.Operations) != 1 || tx.Operations[0].Kind != Propose.Kind() {
+		return false
+	}
+	p, err := codec.DecodeShared[Proposing](tx.Operations[0].Body)
+	doesMore := func(o chain.Operation) bool { return o.Kind != SetKeys.Kind() && o.Kind != ExpectKeys.Kind() }
+	return err == nil && !slices.ContainsFunc(p.Intent.Operations, doesMore)
+}
+
 // An Approval gives the sender's consent to a proposal, or takes it back.
 type Approval struct {
 	Account  chain.Address `json:"account"`

@@ -29,6 +29,12 @@ func TestAFullStateStopsNoFreezeAndNoReplacementOfAKey(t *testing.T) {
 		require.Equal(t, failure, failureOf(usd.Send("alice", app.Freeze.With(app.Freezing{Account: bob.Address(), Frozen: true}))))
 		require.Equal(t, "state_full", failureOf(usd.Send("carol", app.SetKeys.With(ledgertest.Keychain(1, "bob", "dave")))))
 		require.Equal(t, failure, failureOf(usd.Send("carol", replace)))
+		propose := func(operation chain.Operation) *ledgertest.Sent {
+			intent := app.Intent{Operations: []chain.Operation{operation}}
+			return usd.Send("alice", app.Propose.With(app.Proposing{Account: alice.Address(), Intent: intent, Until: n.Now.Add(chain.Hour)}))
+		}
+		require.Equal(t, failure, failureOf(propose(replace)))
+		require.Equal(t, "state_full", failureOf(propose(payTo(bob.Address(), 1))))
 		stranger := usd.Draft(player.Address(), chain.TxBody{Operations: []chain.Operation{replace}, Payer: new(alice.Address())})
 		require.Equal(t, "state_full", failureOf(usd.Pool(ledgertest.Seal(by(stranger, "player"), chain.AsPayer, "alice"))))
 	}
