@@ -156,7 +156,7 @@ func (s *Session) allows(tx *chain.Tx, party chain.Party, charge Budget) error {
 	return nil
 }
 
-// UseProposal ends the proposal that a transaction names. It is used up even if that fails, or one officer could have the fee charged again and again.
+// UseProposal ends the proposal that a transaction names.
 func UseProposal(c *Context, tx *chain.Tx) {
 	if tx.Proposal != 0 {
 		ProposalID{tx.Sender, tx.Proposal}.drop(c.bank())
