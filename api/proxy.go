@@ -38,16 +38,18 @@ func proxyErrorOf(response *http.Response) error {
 	return &ProxyError{response.StatusCode, time.Duration(seconds) * time.Second}
 }
 
-// ShowURL returns a node's URL with any password hidden. Every URL that is printed or logged goes through it.
+// ShowURL returns a node's URL with any name and password hidden, since some proxies take a secret as the name.
+// Every URL that is printed or logged goes through it.
 func ShowURL(text string) string {
 	// This does not parse the URL, since one with a slip in it gets printed too.
-	end := max(strings.LastIndex(text, "@"), 0)
-	user := text[:end]
-	if _, rest, hasScheme := strings.Cut(user, "://"); hasScheme {
-		user = rest
+	end := strings.LastIndex(text, "@")
+	if end < 0 {
+		return text
 	}
-	if _, password, has := strings.Cut(user, ":"); has {
-		return text[:end-len(password)] + "xxxxx" + text[end:]
+	for _, scheme := range []string{"http://", "https://"} {
+		if strings.HasPrefix(text, scheme) {
+			return scheme + "xxxxx" + text[end:]
+		}
 	}
-	return text
+	return "xxxxx" + text[end:]
 }

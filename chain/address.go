@@ -24,7 +24,7 @@ func ReservedAddress(purpose string) Address {
 func ParseAddress(text string) (Address, error) {
 	prefix, groups, variant, err := bech32.DecodeGeneric(text)
 	if _, wrong := errors.AsType[bech32.ErrInvalidChecksum](err); wrong || err == nil && variant != bech32.VersionM {
-		return Address{}, fmt.Errorf("address %q has a wrong checksum; look for a mistyped character", text)
+		return Address{}, fmt.Errorf("address %s has a wrong checksum; look for a mistyped character", Quote(text, 90))
 	}
 	if err == nil && prefix == addressPrefix {
 		raw, err := bech32.ConvertBits(groups, 5, 8, false)
@@ -32,7 +32,7 @@ func ParseAddress(text string) (Address, error) {
 			return Address(raw), nil
 		}
 	}
-	return Address{}, fmt.Errorf("%.80q is not an address, which is %s1 and 38 more letters and digits", text, addressPrefix)
+	return Address{}, fmt.Errorf("%s is not an address, which is %s1 and 38 more letters and digits", Quote(text, 80), addressPrefix)
 }
 
 // IsZero reports whether a is nobody.

@@ -28,7 +28,7 @@ type Domain struct {
 // a URL or a terminal.
 func CheckName(name string) error {
 	if len(name) == 0 || len(name) > 32 || !isLetter(rune(name[0])) || strings.ContainsFunc(name, isBarredFromNames) {
-		return fmt.Errorf("name %.40q must be 1 to 32 lower-case letters, digits or hyphens, starting with a letter", name)
+		return fmt.Errorf("name %s must be 1 to 32 lower-case letters, digits or hyphens, starting with a letter", Quote(name, 40))
 	}
 	return nil
 }

@@ -97,7 +97,8 @@ func TestAPasswordIsSentToTheProxyAndShownToNobody(t *testing.T) {
 	_, unread := quill.Header(t.Context(), 0)
 	_, unsent := quill.Send(t.Context(), w.payment(quill, 1, 0))
 	for _, err := range []error{otherLedger, malformed, unread, unsent} {
-		require.ErrorContains(t, err, "shop:xxxxx@")
+		require.ErrorContains(t, err, "xxxxx@")
+		require.NotContains(t, err.Error(), "shop")
 		require.NotContains(t, err.Error(), secret)
 	}
 }

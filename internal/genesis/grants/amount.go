@@ -48,11 +48,11 @@ func parseAmount(text string) (uint64, error) {
 	case text == "":
 		return 0, errors.New("the amount is missing")
 	case strings.IndexAny(text, "-−(") == 0:
-		return 0, fmt.Errorf("amount %.40q is negative", text)
+		return 0, fmt.Errorf("amount %s is negative", chain.Quote(text, 40))
 	case ambiguous.MatchString(text):
 		return 0, fmt.Errorf("amount %q is ambiguous, as its separator may mark thousands or decimals; write digits alone", text)
 	case scientific.MatchString(text):
-		return 0, fmt.Errorf("amount %.40q may have been rounded by the spreadsheet; format the column as plain numbers", text)
+		return 0, fmt.Errorf("amount %s may have been rounded by the spreadsheet; format the column as plain numbers", chain.Quote(text, 40))
 	}
 	for _, spelling := range spellings {
 		parts := spelling.FindStringSubmatch(strings.TrimPrefix(text, "+"))
@@ -60,15 +60,15 @@ func parseAmount(text string) (uint64, error) {
 			continue
 		}
 		if strings.Trim(parts[2], "0") != "" {
-			return 0, fmt.Errorf("amount %.40q is not a whole number", text)
+			return 0, fmt.Errorf("amount %s is not a whole number", chain.Quote(text, 40))
 		}
 		amount, err := strconv.ParseUint(strings.Map(keepDigit, parts[1]), 10, 64)
 		if err != nil || amount > chain.MaxAmount {
-			return 0, fmt.Errorf("amount %.40q is over the limit of %d", text, chain.MaxAmount)
+			return 0, fmt.Errorf("amount %s is over the limit of %d", chain.Quote(text, 40), chain.MaxAmount)
 		}
 		return amount, nil
 	}
-	return 0, fmt.Errorf("amount %.40q is not a whole number; write digits alone", text)
+	return 0, fmt.Errorf("amount %s is not a whole number; write digits alone", chain.Quote(text, 40))
 }
 
 func keepDigit(r rune) rune {

@@ -30,7 +30,7 @@ type Resolver func(text string) (chain.Address, error)
 func Parse(text string, resolve Resolver) (firststate.Grant, error) {
 	account, amount, found := strings.Cut(text, "=")
 	if !found {
-		return firststate.Grant{}, fmt.Errorf("%.80q is not of the form alice=1000", text)
+		return firststate.Grant{}, fmt.Errorf("%s is not of the form alice=1000", chain.Quote(text, 80))
 	}
 	return parseGrant(strings.TrimSpace(account), strings.TrimSpace(amount), resolve)
 }

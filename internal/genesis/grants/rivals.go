@@ -43,8 +43,8 @@ func (l layout) checkRivals(rows []row, resolve Resolver) error {
 }
 
 func (l layout) doubt(what string, chosen, rival int, advice string) error {
-	return fmt.Errorf("row %d: the %s could be in column %d, %.40q, or in column %d, %.40q; %s",
-		l.header.number, what, chosen+1, l.header.cell(chosen), rival+1, l.header.cell(rival), advice)
+	return fmt.Errorf("row %d: the %s could be in column %d, %s, or in column %d, %s; %s",
+		l.header.number, what, chosen+1, chain.Quote(l.header.cell(chosen), 40), rival+1, chain.Quote(l.header.cell(rival), 40), advice)
 }
 
 // rivalsAmount needs both a title and numbers against the title amount. Against a vaguer one, such as balance, either is enough.
