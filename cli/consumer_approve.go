@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/spf13/cobra"
 
@@ -130,6 +132,9 @@ func (p *program) checkHandedOver(ctx context.Context, launch *provider.LedgerDe
 		found, err = disk.Read(path, firststate.Inspect)
 		return err
 	})
+	if _, isLocal := errors.AsType[*fs.PathError](err); isLocal {
+		return fmt.Errorf("the first state of %s cannot be checked here (%w); set TMPDIR to a folder with room for it", launch.Name, err)
+	}
 	if err != nil {
 		return fmt.Errorf("%s cannot be approved without a valid first state (%w); ask its launcher to run the launch again", launch.Name, err)
 	}

@@ -50,7 +50,9 @@ func (c *Console) Run(ctx context.Context, root *cobra.Command, arguments []stri
 		if err := expandPaths(command.Flags()); err != nil {
 			return err
 		}
-		c.Home, err = home.Find(homePath)
+		if c.Home, err = home.Find(homePath); err == nil {
+			c.Home.ProvideTemporaryFolder()
+		}
 		return err
 	}
 	root.SilenceErrors, root.SilenceUsage = true, true

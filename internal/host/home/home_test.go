@@ -45,6 +45,28 @@ func TestAKeyIsReadableByItsOwnerAlone(t *testing.T) {
 	require.ErrorContains(t, err, "chmod 600")
 }
 
+func TestAKeyThatAMountOpenedToItsGroupIsMadePrivateAgain(t *testing.T) {
+	path, key := filepath.Join(t.TempDir(), "1.key"), chain.NewPrivateKey()
+	require.NoError(t, home.WriteKey(path, key))
+	require.NoError(t, os.Chmod(path, 0o660))
+	read, err := home.ReadKey(path)
+	require.NoError(t, err)
+	require.Equal(t, key.Public(), read.Public())
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Equal(t, fs.FileMode(0o600), info.Mode())
+}
+
+func TestTheHomeStandsInOnlyForATemporaryFolderThatCannotBeWritten(t *testing.T) {
+	h, usable := home.Home(t.TempDir()), t.TempDir()
+	for given, used := range map[string]string{usable: usable, filepath.Join(usable, "absent"): h.Path("tmp")} {
+		t.Setenv("TMPDIR", given)
+		h.ProvideTemporaryFolder()
+		require.Equal(t, used, os.TempDir())
+		require.DirExists(t, used)
+	}
+}
+
 func TestOfRacingKeysWithOneNameExactlyOneIsKept(t *testing.T) {
 	h := home.Home(t.TempDir())
 	var winners atomic.Int32

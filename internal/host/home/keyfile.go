@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -137,14 +138,26 @@ func ParseKey(text []byte) (chain.PrivateKey, error) {
 // ErrDamagedKey means that a key's file can be read, and holds no key.
 var ErrDamagedKey = errors.New("is damaged")
 
-// readKeyFile refuses a file that other users can read.
-func readKeyFile(path string) (KeyFile, error) {
+// keepPrivate refuses a key that other users can read. It takes back what only the file's group was given, since
+// Kubernetes gives that to a whole volume at each mount, where no operator can step in.
+func keepPrivate(path string) error {
 	info, err := os.Stat(path)
-	if err != nil {
-		return KeyFile{}, err
+	if err != nil || info.Mode()&0o077 == 0 {
+		return err
 	}
-	if info.Mode().Perm()&0o077 != 0 {
-		return KeyFile{}, fmt.Errorf("other users can read the key %s; run `chmod 600` on it", path)
+	if info.Mode()&0o007 == 0 && os.Chmod(path, info.Mode()&0o700) == nil {
+		// Some file systems take a mode without keeping it.
+		if info, err := os.Stat(path); err == nil && info.Mode()&0o077 == 0 {
+			slog.Warn("a key was open to its file's group, and is now private again", "path", path)
+			return nil
+		}
+	}
+	return fmt.Errorf("other users can read the key %s; run `chmod 600` on it", path)
+}
+
+func readKeyFile(path string) (KeyFile, error) {
+	if err := keepPrivate(path); err != nil {
+		return KeyFile{}, err
 	}
 	text, err := os.ReadFile(path)
 	if err != nil {
