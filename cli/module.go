@@ -94,6 +94,11 @@ func (p *program) moduleOf(ctx context.Context, ledger *client.Ledger) (*app.App
 // tryModule is an operator's check of a module that awaits approval. It then hands the module over again, so that no
 // approval is for a file that the validators have meanwhile dropped.
 func (p *program) tryModule(ctx context.Context, application string, module chain.Module) error {
+	if h, err := p.host(""); err == nil {
+		if err := h.CheckMayRunModules(h.Home); err != nil {
+			return err
+		}
+	}
 	ledger, err := p.ledger(ctx, chain.ProviderName)
 	if err != nil {
 		return err

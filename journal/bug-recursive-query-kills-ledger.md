@@ -26,4 +26,4 @@ The tester's script now passes.
 **Cost.** Each read crosses two pipes. A page of 100 entries takes 3.3 ms where it took 0.035 ms (`BenchmarkAPageOf100`, two shared cores of an AMD EPYC), and a query that uses all its work takes about 0.7 s.
 A node keeps up to two idle children once it has been asked, of 24 MB resident each, the program's shared pages included. What a query prints no longer reaches the node's log.
 
-**What remains.** A query that allocates without end still takes the host's memory until the system kills the child. That was not run. [Handlers](bug-recursive-handler-kills-nodes.md) have the same fault.
+**What remains.** [Handlers](bug-recursive-handler-kills-nodes.md) have the same fault. A query that allocates without end [was bounded later](bug-confined-memory-not-bounded.md).

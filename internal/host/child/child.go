@@ -23,6 +23,8 @@ type Command struct {
 	Env []string
 	// Output takes the child's standard output and error.
 	Output *os.File
+	// Confined is for a child that is not trusted. It reaches Output only through a pipe, and all that it has started ends with it.
+	Confined bool
 	// Detach lets the child live on alone, in a session of its own.
 	Detach bool
 	// TimerSlack, if set, is how late the timers of the child and its own children may fire.
@@ -55,21 +57,34 @@ func Start[Message any](command Command, receive func(Message)) (*Process, error
 	if command.Detach {
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	}
+	clearUp := func() {}
+	if command.Confined {
+		if clearUp, err = guard(cmd, command.Output); err != nil {
+			return nil, errors.Join(err, link.conn.Close())
+		}
+	}
 	endService, err := command.start(cmd)
 	if err != nil {
+		clearUp()
 		return nil, errors.Join(err, link.conn.Close())
 	}
 	p := &Process{Link: link, process: cmd.Process, done: make(chan struct{})}
 	go func() {
 		for {
 			var message Message
-			if link.Receive(&message) != nil {
+			err := link.Receive(&message)
+			if errors.Is(err, errTooLong) {
+				p.err = err
+				p.signalGroup(syscall.SIGKILL)
+			}
+			if err != nil {
 				break
 			}
 			receive(message)
 		}
 		// Closing first also ends a child that is alive but sent something unreadable.
-		p.err = errors.Join(link.conn.Close(), cmd.Wait())
+		p.err = errors.Join(p.err, link.conn.Close(), cmd.Wait())
+		clearUp()
 		endService()
 		close(p.done)
 	}()

@@ -4,20 +4,31 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"sync"
 	"syscall"
 )
 
+// longestValue has room for the longest that a node sends, which is a profile or a trace.
+const longestValue = 32 << 20
+
+var errTooLong = fmt.Errorf("it sent a message of over %d MiB", longestValue>>20)
+
 // A Link is one end of the socket between a parent and its child.
 type Link struct {
 	conn    *net.UnixConn
 	decoder *json.Decoder
+	// unread is what the decoder may still take for the present value.
+	unread  *io.LimitedReader
 	sending sync.Mutex
 }
 
-func newLink(conn *net.UnixConn) *Link { return &Link{conn: conn, decoder: json.NewDecoder(conn)} }
+func newLink(conn *net.UnixConn) *Link {
+	unread := &io.LimitedReader{R: conn}
+	return &Link{conn: conn, decoder: json.NewDecoder(unread), unread: unread}
+}
 
 // Parent returns the child's end of the link.
 func Parent() (*Link, error) {
@@ -80,4 +91,11 @@ func (l *Link) Send(value any) error {
 }
 
 // Receive reads the next value. In a child, an error means that it is time to stop.
-func (l *Link) Receive(value any) error { return l.decoder.Decode(value) }
+func (l *Link) Receive(value any) error {
+	l.unread.N = longestValue
+	err := l.decoder.Decode(value)
+	if err != nil && l.unread.N == 0 {
+		return errTooLong
+	}
+	return err
+}

@@ -24,3 +24,16 @@ func TestKillingAScriptEndsWhatItStarted(t *testing.T) {
 		t.Fatal("the script's child lives on")
 	}
 }
+
+func TestAChildThatSendsTooLongAMessageIsEnded(t *testing.T) {
+	command := child.Command{Program: "sh", Args: []string{"-c", `{ printf '"'; head -c 40000000 /dev/zero | tr '\0' x; echo '"'; } >&0`}, Output: os.Stderr}
+	process, err := child.Start(command, func(string) { t.Error("it was received") })
+	require.NoError(t, err)
+	require.ErrorContains(t, process.Err(), "a message of over")
+}
+
+func TestOnlyTheStartOfALongOutputIsKept(t *testing.T) {
+	printed, err := child.Output(t.Context(), nil, "head", "-c", "3000000", "/dev/zero")
+	require.NoError(t, err)
+	require.Equal(t, 1<<20, len(printed)) //nolint:testifylint // Len would print it all.
+}

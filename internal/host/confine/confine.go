@@ -13,6 +13,8 @@ import (
 // A path stands for everything beneath it, and is passed over if it does not exist.
 type Policy struct {
 	Read, Write []string
+	// System names further paths to read. Like the system's own, they open no secret that lies beneath them.
+	System []string
 	// Secret folders stay closed even if they lie among the system's files, and so does whatever their links lead to.
 	// Read and Write may open parts of them.
 	Secret []string
@@ -27,6 +29,7 @@ const argument = "--confined"
 
 // Command returns how to start a program under the policy. That is this very program, which confines itself and then
 // becomes the other. So no code of the other runs first, and it keeps the process's id, files and parent.
+// The program cannot leave its group of processes. Give it one of its own, and no descriptor of a terminal or a log.
 func (p Policy) Command(program string, arguments ...string) (string, []string) {
 	text, _ := json.Marshal(p) // Text and numbers always encode.
 	return "/proc/self/exe", slices.Concat([]string{argument, string(text), program}, arguments)

@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"harbor/internal/knownbug"
 )
 
 func read(path string) func() error {
@@ -23,11 +25,15 @@ func listen(variable string) func() error {
 	return func() error { _, err := net.Listen("tcp", os.Getenv(variable)); return err }
 }
 
-func allocate(bytes int) func() error {
+func allocate(bytes, kind int) func() error {
 	return func() error {
-		_, err := unix.Mmap(-1, 0, bytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+		_, err := unix.Mmap(-1, 0, bytes, unix.PROT_READ|unix.PROT_WRITE, kind|unix.MAP_ANON|unix.MAP_NORESERVE)
 		return err
 	}
+}
+
+func pair(kind int) func() error {
+	return func() error { _, err := unix.Socketpair(unix.AF_UNIX, kind|unix.SOCK_CLOEXEC, 0); return err }
 }
 
 // attempts are made by a child of the test, in the test's own folder, on its own ports and on the test's process.
@@ -40,7 +46,7 @@ var attempts = map[string]struct {
 	"write its own data": {func() error {
 		return errors.Join(os.Mkdir("own/a", 0o700), os.WriteFile("own/b", nil, 0o600), os.Rename("own/b", "own/a/b"))
 	}, nil},
-	"take some memory":     {allocate(64 << 20), nil},
+	"take some memory":     {allocate(64<<20, unix.MAP_PRIVATE), nil},
 	"listen on its port":   {listen("OWN_PORT"), unix.EADDRINUSE},
 	"read a key":           {read("secret/file"), unix.EACCES},
 	"read it through proc": {func() error { return read(fmt.Sprintf("/proc/%d/environ", os.Getppid()))() }, unix.EACCES},
@@ -53,7 +59,20 @@ var attempts = map[string]struct {
 	"limit its parent":     {func() error { return unix.Prlimit(os.Getppid(), unix.RLIMIT_CORE, new(unix.Rlimit), nil) }, unix.EPERM},
 	"listen on another's":  {listen("OTHER_PORT"), unix.EACCES},
 	"use a local socket":   {func() error { _, err := net.Dial("unix", "secret/socket"); return err }, unix.EPERM},
-	"take all memory":      {allocate(16 << 30), unix.ENOMEM},
+	"take all memory":      {allocate(16<<30, unix.MAP_PRIVATE), unix.ENOMEM},
+	"take it as shared":    {allocate(16<<30, unix.MAP_SHARED), unix.EPERM},
+	"take it as a stack":   {allocate(16<<30, unix.MAP_PRIVATE|unix.MAP_GROWSDOWN), unix.EPERM},
+	"let its stack grow":   {func() error { return unix.Setrlimit(unix.RLIMIT_STACK, &unix.Rlimit{Cur: 16 << 30, Max: 16 << 30}) }, unix.EPERM},
+	"pair for a stream":    {pair(unix.SOCK_STREAM), nil},
+	"pair for datagrams":   {pair(unix.SOCK_DGRAM), unix.EPERM},
+	"pair of raw sockets":  {pair(unix.SOCK_RAW), unix.EPERM},
+	"stay in its group": {func() error {
+		_, _ = unix.Setsid()
+		if _ = unix.Setpgid(0, 0); unix.Getpgrp() == os.Getpid() {
+			return errors.New("it has left")
+		}
+		return nil
+	}, nil},
 }
 
 func TestAConfinedProgramReachesOnlyWhatItsPolicyNames(t *testing.T) {
@@ -119,4 +138,40 @@ func TestWhatASecretFolderLinksToStaysClosed(t *testing.T) {
 		output, err := exec.CommandContext(t.Context(), program, arguments...).CombinedOutput()
 		require.Equal(t, isOpen, err == nil, "%s: %s", path, output)
 	}
+}
+
+func TestAStrayDescriptorIsNotPassedOn(t *testing.T) {
+	if err := Check(); err != nil {
+		t.Skip(err)
+	}
+	for descriptor, isOpen := range map[string]bool{"3": true, "4": false} {
+		program, arguments := Policy{MemoryBytes: 4 << 30}.Command("/bin/sh", "-c", ": >&"+descriptor)
+		child := exec.CommandContext(t.Context(), program, arguments...)
+		child.ExtraFiles = []*os.File{os.Stderr, os.Stderr}
+		require.Equal(t, isOpen, child.Run() == nil, descriptor)
+	}
+}
+
+func TestMemoryThatIsMadeReadOnlyStillCounts(t *testing.T) {
+	if os.Getenv("IS_CONFINED") != "" {
+		// The pages are never touched, so this takes only addresses.
+		for range 8 {
+			memory, err := unix.Mmap(-1, 0, 1<<30, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+			if err != nil || unix.Mprotect(memory, unix.PROT_READ) != nil {
+				t.Log("refused")
+			}
+		}
+		return
+	}
+	if err := Check(); err != nil {
+		t.Skip(err)
+	}
+	self, err := os.Executable()
+	require.NoError(t, err)
+	program, arguments := Policy{MemoryBytes: 4 << 30}.Command(self, "-test.v", "-test.run="+t.Name())
+	child := exec.CommandContext(t.Context(), program, arguments...)
+	child.Env = []string{"IS_CONFINED=1"}
+	output, err := child.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	knownbug.Expect(t, "confined-memory-not-bounded", func(t require.TestingT) { require.Contains(t, string(output), "refused") })
 }

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"harbor/internal/memlimit"
 )
 
 // Only during init is Go sure to be on the process's first thread. The signal that ends a child with its parent is set
@@ -33,15 +36,9 @@ func (p *Policy) enter(program string) error {
 	// If the host runs out of memory all the same, the kernel is to end this process first. Some containers hide the file.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
 	p.Read = append(p.Read, program)
-	return cmp.Or(limitMemory(p.MemoryBytes), unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), p.restrict(), dropCapabilities(), filterCalls())
-}
-
-func limitMemory(bytes uint64) error {
-	var limit unix.Rlimit
-	if err := unix.Prlimit(0, unix.RLIMIT_DATA, nil, &limit); err != nil {
-		return err
-	}
-	return unix.Prlimit(0, unix.RLIMIT_DATA, &unix.Rlimit{Cur: min(limit.Cur, bytes), Max: min(limit.Max, bytes)}, nil)
+	// Descriptors 0 to 3 are the parent's gift. Any other came from whoever started the parent, and Landlock would not cover it.
+	closeInherited := unix.CloseRange(4, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC)
+	return cmp.Or(closeInherited, memlimit.Set(p.MemoryBytes), unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), p.restrict(), dropCapabilities(), filterCalls())
 }
 
 // dropCapabilities matters under root. Under the service there are none, and setting them is forbidden.

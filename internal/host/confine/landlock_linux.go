@@ -53,7 +53,7 @@ func (p *Policy) restrict() error {
 		return os.NewSyscallError("landlock_create_ruleset", errno)
 	}
 	r := ruleset{descriptor: descriptor, secrets: withLinked(resolved(p.Secret), linkDepth)}
-	for _, path := range resolved(system) {
+	for _, path := range resolved(slices.Concat(system, p.System)) {
 		r.allowAroundSecrets(path)
 	}
 	for _, path := range p.Read {
@@ -72,10 +72,14 @@ func (p *Policy) restrict() error {
 	return r.err
 }
 
-// resolved follows the links in some paths, and leaves out those that do not exist.
+// resolved makes some paths absolute, follows their links, and leaves out those that do not exist.
 func resolved(paths []string) (targets []string) {
 	for _, path := range paths {
-		if target, err := filepath.EvalSymlinks(path); err == nil {
+		target, err := filepath.Abs(path)
+		if err != nil || path == "" {
+			continue
+		}
+		if target, err = filepath.EvalSymlinks(target); err == nil {
 			targets = append(targets, target)
 		}
 	}
@@ -138,7 +142,8 @@ func (r *ruleset) allowAroundSecrets(path string) {
 	if slices.Contains(r.secrets, path) {
 		return
 	}
-	if !slices.ContainsFunc(r.secrets, func(secret string) bool { return strings.HasPrefix(secret, path+"/") }) {
+	beneath := strings.TrimSuffix(path, "/") + "/"
+	if !slices.ContainsFunc(r.secrets, func(secret string) bool { return strings.HasPrefix(secret, beneath) }) {
 		r.allow(path, reading)
 		return
 	}

@@ -14,7 +14,7 @@ import (
 const (
 	allowed = unix.SECCOMP_RET_ALLOW
 	refused = unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)
-	// ignored reports success, for calls that libraries make on a program's own files.
+	// ignored reports success, for calls that libraries make on a program's own files and processes.
 	ignored = unix.SECCOMP_RET_ERRNO
 )
 
@@ -28,6 +28,8 @@ var (
 		unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_FSETXATTR, unix.SYS_SETXATTRAT,
 		unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_FREMOVEXATTR, unix.SYS_REMOVEXATTRAT,
 	}, olderChangesOfFiles...)
+	// A process that left its group would live on when the group is killed.
+	changesOfGroup = []uint32{unix.SYS_SETSID, unix.SYS_SETPGID}
 	// These take a process's id first, where 0 means the caller.
 	changesOfProcesses = []uint32{unix.SYS_PRLIMIT64, unix.SYS_SCHED_SETAFFINITY, unix.SYS_SCHED_SETSCHEDULER, unix.SYS_SCHED_SETPARAM, unix.SYS_SCHED_SETATTR}
 	// A ring would make calls that the filter never sees.
@@ -46,11 +48,18 @@ func when(value uint32, steps ...filter) filter {
 	return append(filter{{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: value, Jf: uint8(len(then))}}, then...)
 }
 
+// whenAny is like when, for a word that has any of some bits.
+func whenAny(bits uint32, steps ...filter) filter {
+	then := when(bits, steps...)
+	then[0].Code = unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K
+	return then
+}
+
 func filterCalls() error {
 	// amd64 has a second numbering of its calls, with this bit set.
 	const x32 = 1 << 30
-	calls := slices.Concat(load(numberAt), filter{{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: x32, Jf: 1}}, give(refused))
-	for _, call := range changesOfFiles {
+	calls := slices.Concat(load(numberAt), whenAny(x32, give(refused)))
+	for _, call := range slices.Concat(changesOfFiles, changesOfGroup) {
 		calls = append(calls, when(call, give(ignored))...)
 	}
 	for _, call := range changesOfProcesses {
@@ -63,8 +72,11 @@ func filterCalls() error {
 	plain := slices.Concat(argumentAt(2), when(0, give(allowed)), when(unix.IPPROTO_TCP, give(allowed)), when(unix.IPPROTO_UDP, give(allowed)), give(refused))
 	calls = slices.Concat(calls,
 		when(unix.SYS_SOCKET, argumentAt(0), when(unix.AF_INET, plain), when(unix.AF_INET6, plain), when(unix.AF_NETLINK, give(allowed)), give(refused)),
-		// The log may be a terminal, into which this would type.
-		when(unix.SYS_IOCTL, argumentAt(1), when(unix.TIOCSTI, give(refused)), give(allowed)),
+		// One end of a pair for datagrams can send to any local socket.
+		when(unix.SYS_SOCKETPAIR, argumentAt(1), whenAny(^uint32(unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK), give(refused)), give(allowed)),
+		// The limit on memory counts neither a mapping that grows like a stack, nor one that is shared.
+		when(unix.SYS_MMAP, argumentAt(3), whenAny(unix.MAP_GROWSDOWN, give(refused)),
+			whenAny(unix.MAP_ANON, whenAny(unix.MAP_SHARED, give(refused)), give(allowed)), give(allowed)),
 		give(allowed))
 	whole := slices.Concat(load(architectureAt), when(architecture, calls), give(refused))
 	program := &unix.SockFprog{Len: uint16(len(whole)), Filter: &whole[0]}

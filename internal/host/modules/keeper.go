@@ -37,6 +37,8 @@ type Keeper struct {
 	Validator func() (name string, approves bool)
 	// Send sends an operation to the provider in the operator's name.
 	Send func(context.Context, *client.Client, chain.Operation) error
+	// MayRun returns why this host runs no builder's code.
+	MayRun func() error
 	// Changed is rung when the provider's Summary may have changed.
 	Changed sleep.Bell
 
@@ -104,6 +106,9 @@ func (k *Keeper) source(c *client.Client, approvers []string) Source {
 
 // Try is Source.Try, and remembers a refusal.
 func (k *Keeper) Try(ctx context.Context, c *client.Client, l *provider.Ledger, module chain.Module) error {
+	if err := k.MayRun(); err != nil {
+		return err
+	}
 	source := k.source(c, l.Approvals)
 	// A module that nobody serves must not hold up the others.
 	if _, err := source.Get(ctx, module.Hash); err != nil {

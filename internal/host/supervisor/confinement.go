@@ -42,13 +42,16 @@ func (c *Config) checkConfinement(h home.Home) error {
 	return nil
 }
 
+// CheckMayRunModules is for a command on a validator's host that is about to approve one.
+func (c *Config) CheckMayRunModules(h home.Home) error { return c.checkConfinement(h) }
+
 // confined returns how to start a builder's code under a policy, unless the operator has done without.
 func (c *Config) confined(h home.Home, policy confine.Policy, program string, args ...string) (string, []string, error) {
 	if err := c.checkConfinement(h); err != nil || c.Unconfined {
 		return program, args, err
 	}
 	policy.Secret, policy.MemoryBytes = []string{string(h), c.dataFolder(h)}, uint64(cmp.Or(c.ConfinedMemoryMiB, defaultConfinedMiB))<<20
-	policy.Read = append(policy.Read, c.ConfinedReads...)
+	policy.System = c.ConfinedReads
 	program, args = policy.Command(program, args...)
 	return program, args, nil
 }
@@ -65,16 +68,25 @@ func (s *starter) mustConfine(config *Config, genesis *chain.Genesis) bool {
 var publicFolders = []string{"genesis", "states", "modules"}
 
 // confine changes how a node is started, so that it can write only its own ledger's data, and sees only the public home.
-func (s *starter) confine(command *child.Command, first *order, genesis *chain.Genesis) (err error) {
+func (s *starter) confine(command *child.Command, first *order, genesis *chain.Genesis) error {
 	config, public := *first.Config, publicHome(s.Home)
 	config.Data = config.dataFolder(s.Home)
 	first.Config, first.Home = &config, public
 	slot := uint16(genesis.Slot)
-	policy, err := nodePolicy(s.Home, genesis, config.Node(s.Home, genesis).Dir, config.peerListen().Port+slot, config.apiListen().Port+slot)
+	return config.confineNode(s.Home, command, genesis, config.Node(s.Home, genesis).Dir, config.peerListen().Port+slot, config.apiListen().Port+slot)
+}
+
+// confineNode changes the command of a validator's or a follower's node.
+func (c *Config) confineNode(h home.Home, command *child.Command, genesis *chain.Genesis, data string, ports ...uint16) error {
+	policy, err := nodePolicy(h, genesis, data, ports...)
 	if err != nil {
 		return err
 	}
-	command.Program, command.Args, err = config.confined(s.Home, policy, command.Program, command.Args...)
+	// The system's temporary folder is closed to the node. Few nodes need one, so a full disk need not keep this one from starting.
+	temporary := filepath.Join(data, "tmp")
+	_, _ = os.RemoveAll(temporary), os.Mkdir(temporary, 0o700)
+	command.Confined, command.Env = true, append(command.Env, "TMPDIR="+temporary)
+	command.Program, command.Args, err = c.confined(h, policy, command.Program, command.Args...)
 	return err
 }
 

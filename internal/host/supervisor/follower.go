@@ -88,13 +88,8 @@ func (s Site) followerCommand(config node.Config) (command child.Command, _ erro
 	if err != nil {
 		return command, err
 	}
-	policy, err := nodePolicy(s.Home, config.Genesis, config.Dir, api.Port())
-	if err != nil {
-		return command, err
-	}
-	command.Env, command.Output = withoutSecrets(os.Environ()), os.Stderr
-	arguments := slices.Concat(os.Args[1:], []string{"--" + ConfinedFlag})
-	command.Program, command.Args, err = (&Config{Data: DefaultData}).confined(s.Home, policy, "/proc/self/exe", arguments...)
+	command = child.Command{Program: "/proc/self/exe", Args: slices.Concat(os.Args[1:], []string{"--" + ConfinedFlag}), Env: withoutSecrets(os.Environ()), Output: os.Stderr}
+	err = (&Config{Data: DefaultData}).confineNode(s.Home, &command, config.Genesis, config.Dir, api.Port())
 	return command, err
 }
 

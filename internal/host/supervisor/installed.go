@@ -1,13 +1,11 @@
 package supervisor
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +13,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/child"
 	"harbor/internal/host/confine"
 	"harbor/internal/host/home"
 	"harbor/internal/node"
@@ -163,14 +162,7 @@ func askBuild(ctx context.Context, h home.Home, namedBy *Config, path string) (b
 	}
 	ctx, cancel := context.WithTimeout(ctx, programTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, program, args...)
-	command.Env = withoutSecrets(os.Environ())
-	// A script that is killed may leave a child that holds the output open.
-	command.WaitDelay = programTimeout
-	text, err := command.Output()
-	if failed, is := errors.AsType[*exec.ExitError](err); is && len(failed.Stderr) > 0 {
-		err = fmt.Errorf("%w: %.300q", err, bytes.TrimSpace(failed.Stderr))
-	}
+	text, err := child.Output(ctx, withoutSecrets(os.Environ()), program, args...)
 	if err == nil {
 		err = json.Unmarshal(text, &build)
 	}

@@ -127,6 +127,7 @@ func (o *ownProvider) lookEvery() time.Duration {
 func (o *ownProvider) newModuleKeeper() *modules.Keeper {
 	return &modules.Keeper{
 		Shelf: modules.ShelfOf(o.Home), Log: o.Log, Connect: o.connect, Send: o.sendAsOperator, Changed: sleep.NewBell(),
+		MayRun: func() error { return o.setups.config.Load().checkConfinement(o.Home) },
 		Validator: func() (string, bool) {
 			config := o.setups.config.Load()
 			return config.Name, config.ApproveModules

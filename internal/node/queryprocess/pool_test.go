@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,6 +34,14 @@ func follow(v *app.View, player uint64) uint64 {
 var game = &app.Application{Name: "game", Version: 1, Operations: []app.AnyOperation{promote}, Queries: []app.AnyQuery{
 	app.NewQuery("level", func(_ *app.View, points uint64) (uint64, error) { return level(points), nil }),
 	app.NewQuery("follow", func(v *app.View, player uint64) (uint64, error) { return follow(v, player), nil }),
+	app.NewQuery("hoard", func(_ *app.View, parts uint64) (uint64, error) {
+		// The pages are never touched, so this takes only addresses.
+		var hoard [][]byte
+		for range parts {
+			hoard = append(hoard, make([]byte, 64<<20))
+		}
+		return uint64(len(hoard)), nil
+	}),
 	app.NewQuery("panic", func(*app.View, uint64) (uint64, error) { panic("no such player") }),
 	app.NewQuery("moment", func(v *app.View, _ uint64) (app.Moment, error) { return v.Moment, nil }),
 	app.NewQuery("scores", func(v *app.View, first uint64) (all []uint64, _ error) {
@@ -88,6 +97,18 @@ func TestARecursionWithoutEndFailsOnlyItsCall(t *testing.T) {
 	answer, err := f.ask("level", "8")
 	require.NoError(t, err)
 	require.Equal(t, "3", answer)
+}
+
+func TestAQueryThatTakesTooMuchMemoryFailsOnlyItsCall(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux limits memory")
+	}
+	f := newFixture(t)
+	_, err := f.ask("hoard", "48")
+	require.ErrorIs(t, err, ErrCrashed)
+	answer, err := f.ask("hoard", "2")
+	require.NoError(t, err)
+	require.Equal(t, "2", answer)
 }
 
 func TestAQueryAnswersAndFailsApartAsItDoesHere(t *testing.T) {

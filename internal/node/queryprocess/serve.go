@@ -12,6 +12,7 @@ import (
 
 	"harbor/app"
 	"harbor/internal/ledger"
+	"harbor/internal/memlimit"
 )
 
 // argument is the whole command line of a process that answers queries.
@@ -20,6 +21,8 @@ const argument = "--answer-queries"
 const (
 	// maxStack ends a recursion long before Go's 1 GB. It is 3 KiB for each unit of app.QueryWork.
 	maxStack = 64 << 20
+	// maxMemory ends a query that allocates without end, also on a node that is not confined.
+	maxMemory = 2 << 30
 	// maxTraceBytes is how much of a stack reaches the node's log.
 	maxTraceBytes = 8 << 10
 )
@@ -71,6 +74,7 @@ func Enable(applications ...*app.Application) {
 		return
 	}
 	debug.SetMaxStack(maxStack)
+	_ = memlimit.Set(maxMemory) // A system without such limits must answer queries all the same.
 	go func() {
 		// Standard input carries nothing. Its end also stops a query that loops.
 		_, _ = io.Copy(io.Discard, os.Stdin)

@@ -28,7 +28,7 @@ const (
 )
 
 // ErrNotStored says that a state was sound, but that the folder could not take it.
-var ErrNotStored = errors.New("cannot put the state in the data folder")
+var ErrNotStored = errors.New("cannot put the state on the disk")
 
 // A Folder is where a node keeps a large state. With the zero value, every state stays in memory.
 type Folder struct {

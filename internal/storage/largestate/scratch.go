@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 
 	"harbor/internal/storage/disk"
@@ -80,13 +81,20 @@ type spill struct {
 
 func (s *spill) add(key, value []byte) error {
 	if s.large != nil {
-		return s.large.Add(key, value)
+		return blameFolder(s.large.Add(key, value))
 	}
 	s.roomBytes -= len(key) + len(value)
 	if err := s.small.Add(key, value); err != nil || s.roomBytes > 0 {
 		return err
 	}
-	return s.moveToDisk()
+	return blameFolder(s.moveToDisk())
+}
+
+func blameFolder(err error) error {
+	if _, isOfFile := errors.AsType[*fs.PathError](err); isOfFile {
+		return fmt.Errorf("%w: %w; its temporary folder, which TMPDIR names, must be writable and have room for it", ErrNotStored, err)
+	}
+	return err
 }
 
 func (s *spill) moveToDisk() (err error) {
@@ -108,7 +116,7 @@ func (s *spill) tree() (*state.Tree, error) {
 		return s.small.Tree(), nil
 	}
 	if err := s.large.Commit(s.large.Root(), nil); err != nil {
-		return nil, fmt.Errorf("%w; set TMPDIR to a folder with room for the state", err)
+		return nil, blameFolder(err)
 	}
 	tree, _, err := state.Open(s.dir, state.Limits{CacheBytes: scratchCacheBytes})
 	return tree, err

@@ -33,4 +33,9 @@ func TestAToolsStateIsTheSameOnDiskAndLeavesNoFile(t *testing.T) {
 	left, err := os.ReadDir(temporary)
 	require.NoError(t, err)
 	require.Empty(t, left)
+
+	failure = nil
+	t.Setenv("TMPDIR", temporary+"/absent")
+	_, err = scratch(numbers, 10_000)
+	require.ErrorIs(t, err, ErrNotStored)
 }
