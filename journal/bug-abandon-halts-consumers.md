@@ -11,8 +11,8 @@ It goes by what their nodes say, since nothing can be proven while the provider 
 
 On real processes we forced the command, retired the halted consumer, voted its end, and launched a successor. That sent a transfer.
 
-**What is left.** By reading, the provider refuses every successor if the forced block held both a change of stake and a transfer to that consumer, since the consumer has then taken more than the provider has sent.
+If the block also held a transfer to that consumer, the provider refused every successor, which had taken more than was sent. From version 6 of the rules it accepts one.
 
-**Test.** `TestBlocksThatAnotherLedgerHasReadAreGivenUpOnlyByForce`.
+**Tests.** `TestBlocksThatAnotherLedgerHasReadAreGivenUpOnlyByForce` and `TestAConsumerThatAnAbandonedUpdateHaltsCanBeTakenOver`.
 
 **Cost.** One node that overstates can make the command refuse. A home that has no consumer's genesis asks none.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/crosschain/transfer"
 	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
@@ -57,6 +58,20 @@ func TestTransfersGoOnAfterABlockThatWasReadIsAbandoned(t *testing.T) {
 			require.Equal(t, transfer.Delivered, w.locate(later).Status)
 		})
 	}
+}
+
+func TestAConsumerThatAnAbandonedUpdateHaltsCanBeTakenOver(t *testing.T) {
+	w := newWorld(t, chain.GuardedRules)
+	w.Provider.Send("alice", remit(w.quill, chain.ProviderID, 500, ""))
+	w.Provider.Send("alice", provider.Delegate.With(provider.StakeChange{Validator: ledgertest.Validator(0), Amount: 100}))
+	w.abandonNext(w.Provider)
+	w.quill.Cut, w.tessel.Cut = true, true
+	w.retire(w.quill)
+	heir := w.LaunchAs(w.NewSuccessor("heir", w.quill))
+	w.steps(5)
+	w.send(w.Provider, "alice", remit(heir, chain.ProviderID, 7, ""))
+	w.steps(5)
+	require.EqualValues(t, 507, holds(heir, "bob", chain.ProviderID))
 }
 
 func TestATransferThatPrecedesTheFirstPacketAfterAnAbandonedBlockIsPaid(t *testing.T) {

@@ -224,9 +224,11 @@ func (h *hub) enqueue(to *line, t *chain.Transfer) {
 // ErrStaleSuccession refuses a successor whose first state could spend again what its predecessor sent.
 var ErrStaleSuccession = app.NewFailure("stale_succession")
 
+var errStateLacksTransfers = ErrStaleSuccession.Because("the state lacks transfers that the provider has acted on; export the ledger again")
+
 // CheckSuccession refuses a claim unless its line's newest ledger is retired, and its first state is no
 // older than the newest state of that ledger whose transfers the provider has taken.
-func CheckSuccession(s app.State, claim chain.Succession) error {
+func CheckSuccession(s *app.Context, claim chain.Succession) error {
 	heir, err := ledgers.Heir(s, claim.Currency)
 	switch {
 	case err != nil:
@@ -235,13 +237,17 @@ func CheckSuccession(s app.State, claim chain.Succession) error {
 		return app.ErrNotAllowed.Because("%s is %s, and only a retired ledger can have a successor", heir.Name, heir.State)
 	}
 	l, _ := links.Get(s, claim.Currency)
+	// From version 6 a state may have taken more than was sent, since the provider may have given up a block.
+	if claim.Received > l.Sent && s.Rules < chain.GuardedRules {
+		return errStateLacksTransfers
+	}
 	return l.Admits(claim)
 }
 
 // Admits refuses a successor that would not go on from where the link stands.
 func (l *Link) Admits(claim chain.Succession) error {
-	if claim.Sent < l.Received || claim.Received < l.Confirmed || claim.Received > l.Sent {
-		return ErrStaleSuccession.Because("the state lacks transfers that the provider has acted on; export the ledger again")
+	if claim.Sent < l.Received || claim.Received < l.Confirmed {
+		return errStateLacksTransfers
 	}
 	return nil
 }
