@@ -25,6 +25,8 @@ const (
 	MaxAttendanceBlocks = 100
 	// MaxQueryBytes bounds a query's request.
 	MaxQueryBytes = 16 << 10
+	// CallsAtOnce is in the refusal of a node that is moving as many files as it may.
+	CallsAtOnce = "such calls at once"
 	// FilePartBytes is the size of the parts in which a snapshot file travels.
 	FilePartBytes = 256 << 10
 )

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/storage/largestate"
+	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
 )
 
@@ -92,8 +94,13 @@ func (p *program) findLastState(ctx context.Context, ledger *client.Ledger, reco
 			return &chain.Header{State: record.FirstState, Time: record.LaunchTime}, p.fetchByRoot(ctx, record.FirstState, path)
 		})
 	case end != nil && own != nil && own.Header.Height == end.Height:
-		return successorOf(ledger, own.Path, &own.Header)
-	case end != nil && end.State != chain.Hash{}:
+		last, err := successorOf(ledger, own.Path, &own.Header)
+		if !errors.Is(err, snapshot.ErrDamaged) && !errors.Is(err, snapshot.ErrUnreadable) {
+			return last, err
+		}
+		own = nil
+	}
+	if end != nil && end.State != (chain.Hash{}) {
 		// Validators may not have published it yet, while the ledger's nodes still run.
 		if last, err := p.publishedState(ctx, ledger, end); err == nil {
 			return last, nil

@@ -10,6 +10,8 @@ Found by the project's own checks, on a machine that was faster and idler than a
 
 Raising the node's limit, or running the test's commands in turn, would have hidden the fault. The test is unchanged.
 
-**Cost.** An export from nodes that are all short of disk fails after 10 s, where it failed at once. Behind two exports of a state that takes minutes to send, a third still fails and says to try again.
+**Cost.** An export from nodes that are all short of disk fails after 10 s, where it failed at once.
+
+**Long exports.** Behind two exports that took minutes, a third still failed. It now waits for up to an hour, while a consumer's node says that it is at its limit of calls. A node that lies can hold an export that long, if no other can serve it. `TestAnExportWaitsBehindLongOnesButNotForEver` shows it with a simulated clock. It was not tried on real processes.
 
 **Test.** `TestADownloadWaitsItsTurnAtABusyNodeForAsLongAsAnyCall`, which failed before the fix.

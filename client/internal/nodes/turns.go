@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"harbor/api"
+	"harbor/chain"
 	"harbor/internal/sleep"
 	"harbor/internal/storage/snapshot"
 )
@@ -22,6 +24,8 @@ const (
 	firstRate = 1 << 20
 	lastRate  = firstRate >> 8
 	mostLanes = 4
+	// queueWithin is how long an export waits behind others, each of which may be of many gigabytes.
+	queueWithin = time.Hour
 )
 
 var errSlow = errors.New("it moved the file too slowly")
@@ -69,7 +73,7 @@ func (p *Pool) InTurn(ctx context.Context, enough int, do Transfer) error {
 	// lacking are those that moved nothing. They may get the file while another holds up the end.
 	var lacking []*Node
 	// A node sends only a few files at once. If one was busy, those are asked again for as long as any call would.
-	var busy bool
+	var busy, queued bool
 	var lastTry time.Time
 	failure, worked, lanes, rate := &Error{Ledger: p.Ledger}, 0, 1, int64(firstRate)
 	for worked < enough && ctx.Err() == nil && (len(queue) > 0 || running.Load() > 0) {
@@ -102,14 +106,20 @@ func (p *Pool) InTurn(ctx context.Context, enough int, do Transfer) error {
 				rate, queue = rate/2, append(queue, t.node)
 			case t.moved == 0 && !errors.Is(t.err, errSlow) && !errors.Is(t.err, ErrSilent):
 				lacking, busy = append(lacking, t.node), busy || isPassing(t.err)
+				// The provider's nodes send many files at once, and one who asks them has other ways to go on.
+				queued = queued || p.Domain.Ledger != chain.ProviderID && isPassing(t.err) && strings.Contains(t.err.Error(), api.CallsAtOnce)
 			}
 			failure.note(t.node, t.err)
 			if worked == 0 && busy && len(queue) == 0 && running.Load() == 0 {
 				if lastTry.IsZero() {
 					lastTry = time.Now().Add(p.Patience)
 				}
-				if time.Now().Before(lastTry) && sleep.For(ctx, RetryAfter) {
-					queue, lacking, busy = lacking, nil, false
+				isPatient, pause := time.Now().Before(lastTry), RetryAfter
+				if !isPatient && queued {
+					isPatient, pause = time.Since(lastTry) < queueWithin, Brief
+				}
+				if isPatient && sleep.For(ctx, pause) {
+					queue, lacking, busy, queued = lacking, nil, false, false
 				}
 			}
 		}

@@ -68,6 +68,8 @@ type Node struct {
 	KeyOverdue bool `json:"key_overdue,omitempty"`
 	// OwesClosing means that the ledger makes no more blocks, and needs this node until the provider has recorded which was its last.
 	OwesClosing bool `json:"owes_closing,omitempty"`
+	// AwaitsEnd means that the ledger is retired, and that the provider has yet to settle its last block.
+	AwaitsEnd bool `json:"awaits_end,omitempty"`
 	// AwaitsLaunch means that the validator has left, and that this node of the provider is needed to start that of a new ledger.
 	AwaitsLaunch bool `json:"awaits_launch,omitempty"`
 	// LostData means that the record of what was signed on the ledger is lost or a copy, and the node has yet to get over that.

@@ -22,6 +22,9 @@ import (
 // restPerWork keeps a large copy that cannot be finished, as on a full disk, from taking the host.
 const restPerWork = 10
 
+// checkEvery is how often the copy is read through, besides at a start. Nothing else may read it for years.
+const checkEvery = 24 * time.Hour
+
 // custody is how a host stands with a retired ledger's last state.
 type custody struct {
 	// changed is rung when the provider's record of the ledger has changed.
@@ -32,9 +35,10 @@ type custody struct {
 	lack atomic.Pointer[string]
 	// isPassedOn means that validators in the set serve it, and the last block. Only one that has left asks.
 	isPassedOn atomic.Bool
-	// uncopied is why the host's own node gave no copy, and copyAt when to ask it again. Only keep uses them.
-	uncopied error
-	copyAt   time.Time
+	// uncopied is why the host's own node gave no copy, and copyAt when to ask it again. Only keep uses these three.
+	uncopied  error
+	checkedAt time.Time
+	copyAt    time.Time
 }
 
 // keep sees to a retired ledger's last state, and to the start of a node that waits for it, until ctx ends.
@@ -76,6 +80,13 @@ func (r *retirees) keep(ctx context.Context, id chain.LedgerID) {
 // secure gets what a retired ledger's node starts from, and the last state.
 func (r *retirees) secure(ctx context.Context, l *ledger, record *retirement) (err error) {
 	genesis, end := l.genesis, record.End
+	if end != nil && time.Since(l.checkedAt) >= checkEvery {
+		l.checkedAt = time.Now()
+		own := retiredPath(r.Home, genesis.Ledger, snapshotExtension)
+		if damage := errors.Join(setAsideIfDamaged(own), setAsideIfDamaged(publishedPath(r.Home, end.State))); damage != nil {
+			l.log.Warn("the copy of this retired ledger's last state is damaged, and is made again", "cause", damage)
+		}
+	}
 	if !r.Home.HasState(genesis.FirstState) {
 		err = r.withSet(ctx, genesis, func(holders, _ *client.Ledger) error {
 			return network.FetchState(ctx, r.Home, holders, genesis.FirstState, network.LongestState)

@@ -13,6 +13,14 @@ func (c Control) KeepKeys(ctx context.Context, spent ...chain.PublicKey) error {
 	return c.order(ctx, "keep-keys", controlRequest{Keys: spent})
 }
 
+// MayCloseWithOldKey reports whether the closing of a node from Status may need the key from before a provider height.
+func (n *Node) MayCloseWithOldKey(keySince uint64) bool {
+	if n.Elsewhere {
+		return n.AwaitsEnd && n.Applied() < keySince
+	}
+	return n.OwesClosing && (n.Report == nil || n.Report.ProviderHeight < keySince)
+}
+
 func keyHolders(ledgers []*ledger) (holders []*signingkeys.Holder) {
 	for _, l := range ledgers {
 		holders = append(holders, l.keys)

@@ -34,6 +34,8 @@ type LastState struct {
 // A home has two files for a retired ledger: the provider's record, and the LastState.
 const recordExtension, snapshotExtension = ".json", ".snapshot"
 
+const damagedExtension = ".damaged"
+
 func retiredPath(h home.Home, id chain.LedgerID, extension string) string {
 	return h.Path("retired", strconv.Itoa(int(id))+extension)
 }
@@ -83,6 +85,24 @@ func publishedPath(h home.Home, root chain.Hash) string {
 func isPublished(h home.Home, root chain.Hash) bool {
 	_, err := os.Stat(publishedPath(h, root))
 	return err == nil
+}
+
+// setAsideIfDamaged reads a whole copy. It keeps a damaged one under another name, since no other may be left.
+func setAsideIfDamaged(path string) (damage error) {
+	_, err := disk.Read(path, func(file io.ReaderAt, size int64) (*snapshot.File, error) {
+		if size == 0 && filepath.Ext(path) == snapshotExtension {
+			return nil, nil
+		}
+		opened, err := snapshot.Open(file, size)
+		if err != nil {
+			return nil, err
+		}
+		return opened, opened.Verify(func(_, _ []byte) {})
+	})
+	if !errors.Is(err, snapshot.ErrDamaged) && !errors.Is(err, snapshot.ErrUnreadable) {
+		return nil
+	}
+	return errors.Join(err, os.Rename(path, path+damagedExtension))
 }
 
 // isAt goes by the height alone if a takeover has recorded no more.

@@ -68,6 +68,7 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 			node.Report = state.process.ask(ctx)
 			node.KeyOverdue = l.genesis.Ledger != chain.ProviderID && s.provider.isKeyOverdue(ctx, state.process, node.Report)
 			node.OwesClosing = !node.Elsewhere && node.Report.owesClosing(state, node.Retired, l.isSettled())
+			node.AwaitsEnd = node.Retired && !l.isSettled()
 			node.AwaitsLaunch = leftBy > 0 && l.genesis.Ledger == chain.ProviderID && lacksNode
 			node.LostData = whole.Ledger(node.LedgerID).Lost || config.Signer == "" && signed.Inspect(s.Home, node.LedgerID).Lost
 			node.HoldsLastState = leftBy > 0 && s.retirees.mayHoldOnlyCopy(l, node.Report)

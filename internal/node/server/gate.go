@@ -129,7 +129,7 @@ func (g *gate) serve(w http.ResponseWriter, r *http.Request) (err error) {
 	}
 	if files := g.files[r.URL.Path]; files != nil {
 		if !files.Take(c.caller, 1) {
-			return refuse(connect.CodeResourceExhausted, "this node runs at most %d such calls at once; try again, or ask another", p.maxFiles)
+			return refuse(connect.CodeResourceExhausted, "this node runs at most %d %s; try again, or ask another", p.maxFiles, api.CallsAtOnce)
 		}
 		defer files.Give(c.caller, 1)
 		if err := c.hold(api.FilePartBytes); err != nil {
