@@ -77,6 +77,8 @@ the provider has recorded as its last. Run it on the validator's host, where wha
 // checkInspected refuses a launch that may not be the one that the operator saw under its name.
 func checkInspected(launch *provider.LedgerDetail, id uint64) error {
 	switch {
+	case launch.State == provider.StateRetiring || launch.State == provider.StateRetired:
+		return fmt.Errorf("%s (id %d) is %s; a successor must be launched first, and can then be approved", launch.Name, launch.ID, launch.State)
 	case id != 0 && id != uint64(launch.ID):
 		return fmt.Errorf("%s is now launch %d, by %v, and no longer %d; inspect it afresh with `harbor consumer show %[1]s`", launch.Name, launch.ID, launch.Launcher, id)
 	case id == 0 && launch.Contested:

@@ -17,6 +17,7 @@ func TestARefusedRunOfAFinishedBatchLeavesItsPathFree(t *testing.T) {
 	sh.retire("quill")
 	state, path := filepath.Join(t.TempDir(), "state"), sh.file("ann,10\n")
 	sh.run("consumer export quill --out", state)
+	sh.refuse("must be launched first", "consumer approve quill --takes-over quill --from v0")
 	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", state)
 	sh.vote("consumer approve heir --takes-over quill")
 	sh.await("the successor runs", func() bool { return sh.status("heir")["state"] == "running" })
