@@ -23,8 +23,11 @@ func (p *program) operating(command *cobra.Command) *operating {
 	return o
 }
 
-// identify returns the validator that acts. Either of --from and --validator implies the other.
+// identify returns the validator that acts. Either of --from and --validator implies the other. With neither, it is the home's own.
 func (o *operating) identify(ctx context.Context) (provider.Validator, error) {
+	if own, err := o.p.host(""); err == nil && o.validator == "" && o.from == "" {
+		o.validator = own.Name
+	}
 	if o.validator != "" {
 		v, err := o.p.validatorRecord(ctx, o.validator)
 		o.from = cmp.Or(o.from, v.Operator.String())

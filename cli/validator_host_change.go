@@ -145,6 +145,9 @@ the operator's key. A lower rate applies at once, and a higher one is reached by
 			if err := c.move(address, api); err != nil {
 				return err
 			}
+			if err := c.host.control().CheckMove(ctx, c.host.Config); err != nil {
+				return err
+			}
 		}
 		record, err := c.subject(ctx)
 		if err != nil {
@@ -217,9 +220,19 @@ func (c *validatorChange) move(address, api string) (err error) {
 		}
 	}
 	if api != "" {
+		// This undoes hideAPI. Where an API is published already, a listener of its own is the operator's choice, as behind a proxy.
+		if c.host.API.IsZero() && c.host.APIListen.Host == "127.0.0.1" {
+			c.host.APIListen = supervisor.Endpoint{}
+		}
 		if c.host.API, err = publishedEndpoint("--api", api); err != nil {
 			return err
 		}
+	}
+	if address != "" && !c.host.PeerListen.IsZero() {
+		c.Progress("The nodes go on listening for peers at %v, as peer_listen says.", c.host.PeerListen)
+	}
+	if api != "" && !c.host.APIListen.IsZero() {
+		c.Progress("The nodes go on serving the API at %v, as api_listen says.", c.host.APIListen)
 	}
 	return c.host.Check()
 }

@@ -53,7 +53,7 @@ With --at now it waits for the nodes to catch up.`
 }
 
 // rollAll also replaces a supervisor that its nodes have left behind, since it runs the relay, which must know their rules.
-// A planned restart does that in its own time, and a new supervisor would start a node that is held.
+// A planned restart does that in its own time, and a supervisor of 0.4 does not pass its holds on.
 func rollAll(ctx context.Context, control supervisor.Control) error {
 	if err := control.Roll(ctx); err != nil {
 		return err

@@ -6,7 +6,7 @@
 
 **Cause.** The parsers quote what they refuse.
 
-**Fix.** Those of addresses, names, and a table's amounts and titles now use `chain.Quote`, which holds back any text with 48 hexadecimal digits in a row. Hiding such digits in every error was not chosen, since hashes and public keys look the same.
+**Fix.** Those of addresses, names, and a table's amounts and titles now use `chain.Quote`, which holds back any text with 48 hexadecimal digits in a row. TypeScript's `parseAddress` does the same. Hiding such digits in every error was not chosen, since hashes and public keys look the same.
 
 **Test.** `TestARefusalRepeatsNoPrivateKey`.
 

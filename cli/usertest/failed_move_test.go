@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -22,9 +23,11 @@ func TestAMoveThatFailsStillRelaysForTheNodesThatItSpared(t *testing.T) {
 	sh := startDevnet(t, "--validators 1 --consumers 2 --set block_interval=200ms")
 	hosts, err := ports.Choose(sh.home, 1)
 	require.NoError(t, err)
-	squatter, err := net.Listen("tcp", hosts[0].API.At(1))
-	require.NoError(t, err)
 	operator := shell{t, devnet.ValidatorHome(sh.home, "v0")}
+	// The restart's check would find a port that is taken. This stops only the next start of quill's node.
+	obstacle := operator.home.Path(supervisor.DefaultData, "1-quill", "lock")
+	require.NoError(t, os.Remove(obstacle))
+	require.NoError(t, os.Symlink("absent/lock", obstacle))
 	config, err := supervisor.LoadConfig(operator.home)
 	require.NoError(t, err)
 	oldURL := config.API.URL(2)
@@ -44,7 +47,7 @@ func TestAMoveThatFailsStillRelaysForTheNodesThatItSpared(t *testing.T) {
 	}
 
 	operator.refuse("later ones were left running", "validator restart")
-	require.NoError(t, squatter.Close())
+	require.NoError(t, os.Remove(obstacle))
 	awaitUpdate()
 	require.Equal(t, oldURL, tessel().API)
 

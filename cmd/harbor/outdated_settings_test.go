@@ -100,8 +100,11 @@ func TestANodeThatAFailedRestartDidNotReachComesBackAsItWas(t *testing.T) {
 	h := devnet.ValidatorHome(s.home, "v0")
 	config, err := supervisor.LoadConfig(h)
 	require.NoError(t, err)
-	// No folder can be made under a file.
-	config.Data = filepath.Join(supervisor.ConfigPath(h), "data")
+	// The data folder passes the restart's check, but no node can make its own folder where a file is.
+	config.Data = t.TempDir()
+	for _, node := range s.status("v0").Nodes {
+		require.NoError(t, os.WriteFile(filepath.Join(config.Data, filepath.Base(node.Dir)), nil, 0o600))
+	}
 	require.NoError(t, config.Save(h))
 	quill := s.status("v0").Nodes[1].PID
 	s.refused("harbor validator restart", "later ones were left running")

@@ -48,6 +48,7 @@ func TestDamagedGenesesAndFirstStatesAreFetchedAgain(t *testing.T) {
 		return strings.Replace(text, `"slot": 3`, `"slot": 8`, 1)
 	})
 	s.run("harbor validator restart v0 --at now")
+	s.run("harbor validator release v0")
 
 	s.run("harbor validator status v0 --wait " + patience.String())
 	mended, err := h.Ledgers()

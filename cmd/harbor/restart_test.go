@@ -170,6 +170,13 @@ func TestStatusAndRestartWaitOutIncompatiblePeers(t *testing.T) {
 	require.NoError(t, restart.err)
 }
 
+func TestAValidatorsOwnHomeNeedsNoFromToUnjail(t *testing.T) {
+	s := found(t, "north")[0]
+	s.watch(s.command(context.Background(), "harbor validator run"))
+	s.run("harbor validator status --wait " + patience.String())
+	s.refused("harbor validator unjail", "north is active, not jailed")
+}
+
 func TestAValidatorOutlivesTheReaderOfItsLog(t *testing.T) {
 	s := found(t, "north")[0]
 	reader, log, err := os.Pipe()

@@ -136,7 +136,7 @@ func (s *supervisor) obey(ctx context.Context, verb string, request controlReque
 	s.Log.Info("order from the operator", "order", verb, "ledgers", request.Ledgers)
 	switch verb {
 	case "hold":
-		return each(chosen, func(_ int, l *ledger) error { l.hold(); return nil })
+		return each(chosen, func(_ int, l *ledger) error { s.fleet.hold(l); return nil })
 	case "release":
 		return s.roller.release(ctx, chosen, request.Await)
 	case "roll":

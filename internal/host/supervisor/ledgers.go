@@ -55,7 +55,7 @@ type fleet struct {
 func (f *fleet) admit(l *ledger, held bool) (replaced, displaced *ledger) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	l.held, l.blocked = held, f.blockedAll
+	l.held, l.blocked = held || f.wasHeld(l), f.blockedAll
 	l.relayPaused.Store(f.pausedAll)
 	for _, old := range f.ledgers {
 		switch {

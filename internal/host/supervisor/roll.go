@@ -36,6 +36,9 @@ func (r *roller) readInstallation(ctx context.Context) (*Config, *installation, 
 	if name := r.setups.config.Load().Name; config.Name != name {
 		return nil, nil, fmt.Errorf("a validator's name cannot change; set it back to %q in %s", name, ConfigPath(r.Home))
 	}
+	if err := config.checkPlaces(r.Home, r.fleet.places()); err != nil {
+		return nil, nil, err
+	}
 	if err := r.keys.Keep(ctx); err != nil {
 		return nil, nil, err
 	}
@@ -261,6 +264,7 @@ func (r *roller) release(ctx context.Context, chosen []*ledger, await bool) erro
 	case differs(r.setups.config.Load()) && slices.ContainsFunc(chosen, func(l *ledger) bool { return differs(r.setups.of(l).config) }):
 		return errors.New("the data folder has changed for all nodes; hold them all before you move it, or set it back")
 	}
+	r.fleet.forgetHolds(chosen)
 	return each(chosen, func(_ int, l *ledger) error {
 		before := l.state().process
 		err := l.release()

@@ -153,6 +153,7 @@ test("each number has one encoding", () => {
 test("bad input is refused before anything is signed", () => {
   for (const amount of [-1, 0.5, 2 ** 53, Number.NaN]) assert.throws(() => pay(key.address, amount), /whole number/);
   assert.throws(() => parseAddress(`${key.address.slice(0, -1)}p`), /mistyped/);
+  assert.throws(() => parseAddress("7f".repeat(32)), /^(?!.*7f7f).*not an address/);
   assert.throws(() => sign(domain, key, { operations: [] }), /1 to 16 operations/);
   assert.throws(() => sign(domain, key, { operations: [payment], memo: "№".repeat(86) }), /256 bytes/);
   assert.throws(() => sign(domain, key, { operations: [payment], memo: "\ud800" }), /well-formed/);

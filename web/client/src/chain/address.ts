@@ -15,7 +15,9 @@ export function parseAddress(text: string): Uint8Array {
   const decoded = bech32m.decodeUnsafe(text);
   const bytes = decoded && decoded.prefix === prefix ? bech32m.fromWordsUnsafe(decoded.words) : undefined;
   if (!bytes || bytes.length !== addressLength) {
-    throw new RangeError(`"${text.slice(0, 80)}" is not an address; look for a mistyped character`);
+    // Errors end up in logs, so this one holds back what may be a private key.
+    const shown = /[0-9a-f]{48}/i.test(text) ? "(a text that looks like a key)" : `"${text.slice(0, 80)}"`;
+    throw new RangeError(`${shown} is not an address; look for a mistyped character`);
   }
   return bytes;
 }
