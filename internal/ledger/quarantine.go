@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"strings"
@@ -13,12 +14,12 @@ import (
 	"harbor/chain"
 )
 
-var errQuarantined = fmt.Errorf("%w: it overflowed the stack and killed this node, which will not run it again; tell the application's builder", ErrOperation)
+var errQuarantined = fmt.Errorf("%w: it overflowed the stack or did not end, and so killed this node, which will not run it again; tell the application's builder", ErrOperation)
 
 // quarantineMargin outlasts the clock of any leader that could still take the transaction.
 const quarantineMargin = chain.Minute
 
-// A Quarantine is the transactions that have killed a node by overflowing its stack. It never admits one again, since
+// A Quarantine is the transactions that have killed a node by overflowing its stack or by not ending. It never admits one again, since
 // its head may be far behind their expiry. It always runs those of a certified block.
 type Quarantine struct {
 	IDs   map[chain.TxID]bool
@@ -70,8 +71,26 @@ func Culprit(report string) (id chain.TxID, found bool) {
 	// The runtime's own stack comes first, and then that of the goroutine which crashed.
 	system, goroutines, _ := strings.Cut(report, "\ngoroutine ")
 	crashed, _, _ := strings.Cut(goroutines, "\ngoroutine ")
-	frame := underIDFrame.FindStringSubmatch(crashed)
-	if frame == nil || !strings.Contains(system, "runtime.newstack") {
+	id, found = idInStack(crashed)
+	return id, found && strings.Contains(system, "runtime.newstack")
+}
+
+// Suspects returns the transactions that this process is running, and could refuse to. It leaves out those of a certified
+// block, and those that are waiting for the state, as on a hung disk. It stops the world, so it is for a node that is stuck.
+func Suspects() (ids []chain.TxID) {
+	all := make([]byte, 16<<20)
+	for stack := range strings.SplitSeq(string(all[:runtime.Stack(all, true)]), "\n\n") {
+		id, found := idInStack(stack)
+		if found && !strings.Contains(stack, "ledger.(*Machine).execute(") && !strings.Contains(stack, "harbor/internal/storage/") {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func idInStack(stack string) (id chain.TxID, found bool) {
+	frame := underIDFrame.FindStringSubmatch(stack)
+	if frame == nil {
 		return id, false
 	}
 	for i, digits := range frame[1:] {

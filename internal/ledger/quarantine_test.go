@@ -163,3 +163,15 @@ func TestACertifiedBlockHasMoreStackThanAVote(t *testing.T) {
 	fmt.Println("replayed")
 	p.build(tx)
 }
+
+func TestOnlyATransactionOutsideACertifiedBlockIsASuspect(t *testing.T) {
+	var suspects []chain.TxID
+	look := app.NewOperation("look", func(*app.Context, struct{}) error { suspects = ledger.Suspects(); return nil })
+	p := newPairOf(t, &app.Application{Version: 1, Operations: []app.AnyOperation{look}})
+	tx := p.pay(alice, bob.Address(), 1, func(b *chain.TxBody) { b.Operations = []chain.Operation{look.With(struct{}{})} })
+	built := p.build(tx)
+	require.Contains(t, suspects, tx.ID)
+	_, err := p.voter.Execute(built.Block)
+	require.NoError(t, err)
+	require.NotContains(t, suspects, tx.ID)
+}

@@ -17,7 +17,7 @@ import (
 // mostQuarantined is far more than the crashes that fit in one transaction's life.
 const mostQuarantined = 256
 
-// openQuarantine tells which transactions have killed this node by a recursion without end, and sees to it that the next
+// openQuarantine tells which transactions have killed this node by a recursion or a loop without end, and sees to it that the next
 // start will know of another.
 func (n *Node) openQuarantine() *ledger.Quarantine {
 	// Go reports a whole process's crash to one file, and such a node is alone in its process.
@@ -41,7 +41,30 @@ func (n *Node) openQuarantine() *ledger.Quarantine {
 	if err := reportCrashAfter(ids, path); err != nil {
 		n.config.Log.Warn("if a transaction kills this node, the next start will not know which", "cause", err)
 	}
+	var suspects suspects
+	go n.everySecond(func() {
+		if n.handlers.stuck() == nil {
+			suspects = nil
+		} else if id, isEndless := suspects.look(ledger.Suspects()); isEndless {
+			// Nothing else ends a goroutine. The report of the crash has the id on a line of its own, for the next start.
+			panic(fmt.Sprintf("a transaction does not end, so this node restarts and refuses it; tell the application's builder\n%v\n", id))
+		}
+	})
 	return quarantineOf(ids)
+}
+
+// suspects counts the looks in a row that have found each transaction running in a stuck node.
+type suspects map[chain.TxID]int
+
+func (s *suspects) look(running []chain.TxID) (_ chain.TxID, isEndless bool) {
+	before := *s
+	*s = suspects{}
+	for _, id := range running {
+		if (*s)[id] = before[id] + 1; (*s)[id] >= stuckLooks {
+			return id, true
+		}
+	}
+	return chain.TxID{}, false
 }
 
 func quarantineOf(ids []chain.TxID) *ledger.Quarantine {
@@ -65,5 +88,5 @@ func reportCrashAfter(ids []chain.TxID, path string) error {
 			return errors.Join(err, file.Close())
 		}
 	}
-	return errors.Join(debug.SetCrashOutput(file, debug.CrashOptions{}), file.Close())
+	return errors.Join(file.Sync(), debug.SetCrashOutput(file, debug.CrashOptions{}), file.Close())
 }
