@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,9 @@ import (
 
 // An owner hands its module over just after its proposal is saved, so the first tries are close.
 const firstRetry, longestRetry = 200 * time.Millisecond, time.Minute
+
+// recheckEvery is how often one of the kept files is read again. A bad sector changes no file's time.
+const recheckEvery = 15 * time.Second
 
 // A Keeper holds a validator's copy of every module that the provider lists, so that none depends on one machine.
 //
@@ -44,6 +48,8 @@ type Keeper struct {
 
 	// sound has the time of each file that the keeper has checked, which spares it hashing them all at every look.
 	sound map[chain.Hash]time.Time
+	// unchecked are those that have yet to be read again in this round.
+	unchecked []chain.Hash
 	// trying lets one stranger's module be compiled at a time, and guards refused.
 	trying  sync.Mutex
 	refused map[trial]error
@@ -71,8 +77,13 @@ func Summary(v *app.View, set *chain.Set) (text []byte) {
 func (k *Keeper) Run(ctx context.Context) {
 	k.sound = map[chain.Hash]time.Time{}
 	var again <-chan time.Time
+	recheck := time.Tick(recheckEvery)
 	for retry := firstRetry; ; {
 		select {
+		case <-recheck:
+			if k.isNextFileSound() {
+				continue
+			}
 		case <-k.Changed:
 			retry = firstRetry
 		case <-again:
@@ -87,6 +98,25 @@ func (k *Keeper) Run(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// isNextFileSound reads one kept module, and has the next look fetch it again if it is not.
+func (k *Keeper) isNextFileSound() bool {
+	if len(k.unchecked) == 0 {
+		k.unchecked = slices.Collect(maps.Keys(k.sound))
+	}
+	if len(k.unchecked) == 0 {
+		return true
+	}
+	hash := k.unchecked[0]
+	k.unchecked = k.unchecked[1:]
+	file, err := k.Shelf.OpenSound(hash)
+	if err != nil {
+		k.Log.Warn("fetching a module again", "cause", err)
+		delete(k.sound, hash)
+		return false
+	}
+	return file.Close() == nil
 }
 
 // source asks the validators that the provider now lists, and first those who have approved.
