@@ -1,6 +1,6 @@
 # One transaction that met an endless loop in a native handler stopped its ledger
 
-Found by an independent tester (a model).
+**Narrowed:** the ledger goes on, but its nodes restart. Found by an independent tester (a model).
 
 ## How it showed
 
@@ -17,6 +17,7 @@ The supervisor restarts it, and it refuses the transaction as it does after a re
 A transaction that waits in the storage code is not blamed, so a hung disk has nothing refused. The list is now flushed at each start.
 
 Noting each transaction as it runs would have been plainer, but costs every payment two atomic writes, and cannot tell a loop from a hung disk.
+The first version never fired on real processes: it looked for storage code in the whole stack, and the engine runs under `state.Caught`.
 
 ## Tests
 

@@ -27,6 +27,7 @@ would have needed code at each place that builds one, and would have left querie
 
 `TestACallThatOutgrowsTheNativeStackEndsAsInTheInterpreter`, `TestAModuleWithWideFramesIsNotApprovedButLoadsIfItWas` and `TestAFaultOfTheSandboxFailsAnAdmissionButIsNoResultInABlock`.
 `TestAFaultOfTheSandboxInTheEngineStopsTheNode` replaces the test that any fault ends the process.
+On real processes, release 0.4.0 launched the module and this code then ran it. Two minutes of queries and a transaction gave `application_panic`, with no crash.
 
 ## The cost
 

@@ -81,7 +81,8 @@ func Suspects() (ids []chain.TxID) {
 	all := make([]byte, 16<<20)
 	for stack := range strings.SplitSeq(string(all[:runtime.Stack(all, true)]), "\n\n") {
 		id, found := idInStack(stack)
-		if found && !strings.Contains(stack, "ledger.(*Machine).execute(") && !strings.Contains(stack, "harbor/internal/storage/") {
+		inner, _, _ := strings.Cut(stack, "ledger.underID(")
+		if found && !strings.Contains(stack, "ledger.(*Machine).execute(") && !strings.Contains(inner, "harbor/internal/storage/") {
 			ids = append(ids, id)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/internal/ledger"
+	"harbor/internal/storage/state"
 )
 
 func descend(depth uint64) {
@@ -169,7 +170,9 @@ func TestOnlyATransactionOutsideACertifiedBlockIsASuspect(t *testing.T) {
 	look := app.NewOperation("look", func(*app.Context, struct{}) error { suspects = ledger.Suspects(); return nil })
 	p := newPairOf(t, &app.Application{Version: 1, Operations: []app.AnyOperation{look}})
 	tx := p.pay(alice, bob.Address(), 1, func(b *chain.TxBody) { b.Operations = []chain.Operation{look.With(struct{}{})} })
-	built := p.build(tx)
+	var built *ledger.Executed
+	// The engine runs everything under a call of the storage code, which is no wait for the disk.
+	require.NoError(t, state.Caught(func() { built = p.build(tx) }))
 	require.Contains(t, suspects, tx.ID)
 	_, err := p.voter.Execute(built.Block)
 	require.NoError(t, err)
