@@ -7,10 +7,12 @@ import (
 
 	"harbor/app"
 	"harbor/app/testdata/game"
+	"harbor/app/testdata/lodger"
 	"harbor/app/testdata/rebuilt"
 	"harbor/app/testdata/vaults"
 	"harbor/apps/items"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/knownbug"
 )
 
 func TestTwoCollectionsWithOneNameAreRefusedAcrossPackages(t *testing.T) {
@@ -47,4 +49,10 @@ func TestOneFunctionMayDeclareANameAgainOnlyToBuildItsApplicationAgain(t *testin
 	require.ErrorContains(t, vaults.Application.Check(), "vaults/vaults.go:8")
 	require.NoError(t, rebuilt.First.Check())
 	require.NoError(t, rebuilt.Second.Check())
+}
+
+func TestACollectionFromBeneathAnotherApplicationCountsToo(t *testing.T) {
+	knownbug.Expect(t, "borrowed-collection-shares-keys", func(t require.TestingT) {
+		require.ErrorContains(t, lodger.Application.Check(), `two collections named "q"`)
+	})
 }

@@ -1,6 +1,7 @@
 package schema_test
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"harbor/app/schema"
 	"harbor/codec"
+	"harbor/internal/knownbug"
 )
 
 // cents are written as whole dollars.
@@ -49,4 +51,22 @@ func TestNoTextMeansOneThingWithATypesCodeAndAnotherWithout(t *testing.T) {
 		require.Equal(t, codec.Encode(&value), body)
 	}
 	require.Equal(t, `custom {"encoded": uint64}`, described.Fields[0].Type.String())
+}
+
+// A ticker is held in capitals.
+type ticker string
+
+func (k *ticker) UnmarshalText(text []byte) error {
+	*k = ticker(bytes.ToUpper(text))
+	return nil
+}
+
+func TestAStringMeansTheSameWithItsTypesCodeAndWithout(t *testing.T) {
+	type order struct{ Of ticker }
+	text, value := []byte(`{"Of":"usd"}`), order{}
+	require.NoError(t, json.Unmarshal(text, &value))
+	body, err := schema.OfArguments[order]().Encode(text)
+	knownbug.Expect(t, "custom-string-signs-two-ways", func(t require.TestingT) {
+		require.True(t, err != nil || bytes.Equal(body, codec.Encode(&value)))
+	})
 }
