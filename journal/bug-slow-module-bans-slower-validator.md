@@ -27,5 +27,7 @@ Leaders cannot size blocks by work in its place, since they deal a block before 
 ## The cost
 
 A module's ledger saves half as much at most: about 2,200 bids a second in place of 4,400, by calculation.
+In one run of `scripts/module-cost.sh bin 2000 15` on four cores, the module of `items` saved all 30,000, but its p50 was 1,135 ms and its p99 5,215 ms, against 547 and 1,039 natively.
+So that load is probably just over the new limit.
 
 The bound rests on [measured prices](bounding-a-module.md). A validator whose core is much slower than three quarters of that one can still fall behind a hostile module, if a quorum's cores are not.
