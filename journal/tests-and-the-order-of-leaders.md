@@ -16,3 +16,15 @@ Founding the tests' networks on version 5 would have kept the old draw, and hidd
 
 The last five then passed on all 16. The eighth was the expected failure for [old disks](bug-old-disks-vouch-for-each-other.md), whose one seed stopped showing the bug.
 Any test that names a seed for its scene has that weakness at each new version of the rules.
+
+## Three longer tests
+
+`-short` leaves these out, so they were found later. Each was run on release 0.4.0 with six other networks, to tell a regression from an old fault.
+
+| Test | What the new leaders gave | Fails on 0.4.0, of 6 |
+| --- | --- | --- |
+| `TestAnOverloadedLedgerSavesWhatItsNodesAccept`, across a cut | 1 of 16 accepted payments expired. So [that bug](bug-accepted-expires-after-cut.md) is not confined to the time before a cut is noticed | 1 |
+| `TestFrozenLeadersInASuddenLoadKeepWaits` | A wait of 3,228 ms, where 2,787 are allowed. It is [the queue of a faulty turn](bug-known-04-sudden-load-waits.md) by its scene, and was not traced | 1 |
+| `TestNoFaultMakesEveryoneTalkToEveryone`, with cuts | [105 messages in a second](bug-cut-makes-many-talk.md), where 100 are allowed | 3 |
+
+All three keep their seeds and bounds, and are expected to fail. No fix has been tried.

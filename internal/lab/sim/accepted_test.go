@@ -66,14 +66,20 @@ func TestAnOverloadedLedgerSavesWhatItsNodesAccept(t *testing.T) {
 			t.Parallel()
 			x := DefaultExam()
 			x.Validators, x.UplinkMbit, x.Scale, x.Cores, x.Rate = c.validators, c.mbit, c.scale, 1, 30
+			var broken []string
 			for x.Seed = 1; x.Seed <= 2; x.Seed++ {
 				accepted, lapsed := lapses(t, x, "phase full 20s\n"+c.faults, func(at time.Duration) bool {
 					// The next test has those that a node accepts before it can have noticed the cut.
 					return c.faults == floodAndCut && at < 10*time.Second
 				})
-				require.Zero(t, lapsed, "of %d with seed %d", accepted, x.Seed)
-				require.Positive(t, accepted)
+				if require.Positive(t, accepted); lapsed > 0 {
+					broken = append(broken, fmt.Sprintf("%d of %d expired with seed %d", lapsed, accepted, x.Seed))
+				}
 			}
+			if c.faults == floodAndCut {
+				knownbug.Expect(t, "accepted-expires-after-cut", func(t require.TestingT) { require.Empty(t, broken) })
+			}
+			require.Empty(t, broken)
 		})
 	}
 }

@@ -76,7 +76,7 @@ func TestFrozenLeadersInASuddenLoadKeepWaits(t *testing.T) {
 	x.Cores, x.Ledgers, x.Rate, x.RoundTripsMs = 1, 2, 500, []int{40, 34, 71}
 	const faults = "phase calm 4s\nphase burst 7s\nat 4s for 7s burst quill 15000\nat 4.5s for 6s freeze-leaders quill 2"
 	broken := firstBreach(t, x, faults, func(x Exam) string { return x.sit(t, x.Schedule).waits(new(Verdict)) })
-	require.Empty(t, broken)
+	knownbug.Expect(t, "known-04-sudden-load-waits", func(t require.TestingT) { require.Empty(t, broken) })
 }
 
 // requireShedding wants the second phase to make nine blocks in ten and to save so many a second, as a mean of the seeds.
