@@ -174,7 +174,7 @@ func (f *funding) isEmpty() bool { return !f.hasGrants() && f.predecessor == "" 
 func (f *funding) eachGrants(take func([]firststate.Grant) error) error {
 	var granted []firststate.Grant
 	for _, text := range f.grants {
-		grant, err := grants.Parse(text, f.p.Home.Account)
+		grant, err := grants.Parse(text, f.p.Home.Account, f.issue.decimalsShown())
 		if err != nil {
 			return fmt.Errorf("--fund: %w", err)
 		}
@@ -200,7 +200,7 @@ func (f *funding) readFile(path string) ([]firststate.Grant, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--fund-file: %w", err)
 	}
-	listed, err := grants.Read(file, f.p.Home.Account)
+	listed, err := grants.Read(file, f.p.Home.Account, f.issue.decimalsShown())
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -30,6 +30,14 @@ func (p *program) issueFlags(command *cobra.Command) issueFlags {
 	}
 }
 
+// decimalsShown is 0 for a command without these flags.
+func (f issueFlags) decimalsShown() uint8 {
+	if f.decimals == nil {
+		return 0
+	}
+	return uint8(min(*f.decimals, math.MaxUint8))
+}
+
 // write puts the terms in a first state, which is yet to get the grants.
 func (f issueFlags) write(store app.Store) error {
 	isGiven := f.command.Flags().Changed
@@ -45,7 +53,7 @@ func (f issueFlags) write(store app.Store) error {
 	if err != nil {
 		return fmt.Errorf("--issuer: %w", err)
 	}
-	issue := app.Issue{Issuer: issuer, Cap: chain.MaxAmount, Symbol: *f.symbol, Decimals: uint8(min(*f.decimals, math.MaxUint8))}
+	issue := app.Issue{Issuer: issuer, Cap: chain.MaxAmount, Symbol: *f.symbol, Decimals: f.decimalsShown()}
 	if isGiven("cap") {
 		issue.Cap = *f.cap
 	}

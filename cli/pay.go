@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -101,6 +102,9 @@ func (p *program) balanceCommand() *cobra.Command {
 			for _, held := range report.Holdings {
 				fmt.Fprintf(w, "It also holds %s there.\n", describeFunds(held.Amount, held.Asset))
 			}
+			if report.HoldingsHeight != 0 && len(report.Holdings) > 0 {
+				fmt.Fprintf(w, "Those other currencies are as of height %d.\n", report.HoldingsHeight)
+			}
 		})
 	}
 	return command
@@ -113,6 +117,8 @@ type balanceReport struct {
 	Balance uint64        `json:"balance"`
 	// Holdings are the other ledgers' currencies. They are left out if one asset was asked for.
 	Holdings []funds `json:"holdings,omitzero"`
+	// HoldingsHeight is set only if they could not be read at the balance's block.
+	HoldingsHeight uint64 `json:"holdings_height,omitempty"`
 	reading
 }
 
@@ -127,15 +133,41 @@ func (p *program) balance(ctx context.Context, name string, account chain.Addres
 		if report.AssetID, err = p.asset(ctx, asset); err == nil {
 			answer, err = transfers.Balance(ctx, ledger, account, report.AssetID)
 		}
-	} else if answer, err = client.Query(ctx, ledger, app.Balance, app.BalanceRequest{Account: account}); err == nil {
-		report.AssetID, report.Holdings, err = p.holdings(ctx, ledger, account, asset == "")
+	} else {
+		var heldAt uint64
+		err = readAtOneHeight(func() (_ uint64, err error) {
+			answer, err = client.Query(ctx, ledger, app.Balance, app.BalanceRequest{Account: account})
+			return answer.Height, err
+		}, func() (_ uint64, err error) {
+			report.AssetID, report.Holdings, heldAt, err = p.holdings(ctx, ledger, account, asset == "")
+			return cmp.Or(heldAt, answer.Height), err
+		})
+		if p.nameAssets(ctx, report.Holdings); heldAt != answer.Height {
+			report.HoldingsHeight = heldAt
+		}
 	}
 	report.Balance, report.reading = answer.Value, readingOf(ledger, answer)
 	return report, err
 }
 
-// holdings returns the ledger's own currency and, if wanted, all that an account holds of others.
-func (p *program) holdings(ctx context.Context, ledger *client.Ledger, account chain.Address, wanted bool) (own chain.Asset, held []funds, err error) {
+// mostReads bounds readAtOneHeight, which a distant node of a quick ledger may never satisfy.
+const mostReads = 6
+
+// readAtOneHeight makes two reads in turn, until both have given the same height.
+func readAtOneHeight(next, other func() (height uint64, _ error)) error {
+	var last uint64
+	for range mostReads {
+		height, err := next()
+		if err != nil || height == last {
+			return err
+		}
+		last, next, other = height, other, next
+	}
+	return nil
+}
+
+// holdings returns the ledger's own currency and, if wanted, all that an account holds of others, with their height.
+func (p *program) holdings(ctx context.Context, ledger *client.Ledger, account chain.Address, wanted bool) (own chain.Asset, held []funds, height uint64, err error) {
 	if wanted {
 		held = []funds{}
 	}
@@ -143,6 +175,7 @@ func (p *program) holdings(ctx context.Context, ledger *client.Ledger, account c
 		if own = page.Value.Currency; !wanted {
 			return nil
 		}
+		height = page.Height
 		for _, holding := range page.Value.Holdings {
 			held = append(held, funds{AssetID: holding.Asset, Amount: holding.Amount})
 		}
@@ -151,6 +184,5 @@ func (p *program) holdings(ctx context.Context, ledger *client.Ledger, account c
 		}
 		return &app.AssetsRequest{Account: account, From: held[len(held)-1].AssetID + 1}
 	})
-	p.nameAssets(ctx, held)
-	return own, held, err
+	return own, held, height, err
 }

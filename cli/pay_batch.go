@@ -18,6 +18,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/client/transfers"
+	"harbor/internal/crosschain/transfer"
 	"harbor/internal/genesis/grants"
 	"harbor/internal/host/console"
 	"harbor/internal/host/payouts"
@@ -34,6 +35,8 @@ type batchRun struct {
 	order       payouts.Order
 	batch       *payouts.Batch
 	markers     []string
+	// pointRow is the first row whose amount has a decimal mark, or 0.
+	pointRow int
 	// holds keep other runs from the markers.
 	holds []*flock.Flock
 }
@@ -118,6 +121,29 @@ func (r *batchRun) prepare(ctx context.Context, ledger string) (err error) {
 	if o.Asset = o.Currency; named != nil {
 		o.Asset = *named
 	}
+	return r.checkPoint(ctx)
+}
+
+// checkPoint asks the ledger that issues the asset, but only if some amount has a decimal mark.
+func (r *batchRun) checkPoint(ctx context.Context) error {
+	if r.pointRow == 0 {
+		return nil
+	}
+	issuing := r.ledger.Domain().Ledger
+	if r.order.Asset != r.order.Currency {
+		line, err := ask(ctx, r.p, chain.ProviderName, transfer.LineQuery, transfer.LineRequest{Ledger: r.order.Asset})
+		if err != nil {
+			return err
+		}
+		issuing = line.Value.Heir
+	}
+	currency, err := ask(ctx, r.p, fmt.Sprint(issuing), app.OwnCurrency, struct{}{})
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s: row %d has a decimal mark, and the currency's decimals are unknown, so write digits alone: %w", r.path, r.pointRow, err)
+	case currency.Value.Issue != nil && currency.Value.Issue.Decimals > 0:
+		return fmt.Errorf("%s: row %d: %w", r.path, r.pointRow, grants.ErrPoint)
+	}
 	return nil
 }
 
@@ -145,6 +171,9 @@ func (r *batchRun) readPayments() ([]payouts.Payment, error) {
 	for i, row := range rows {
 		if row.Amount == 0 {
 			return nil, fmt.Errorf("%s: row %d: the amount is 0; remove that row", r.path, row.Number)
+		}
+		if row.HasPoint {
+			r.pointRow = cmp.Or(r.pointRow, row.Number)
 		}
 		payments[i] = payouts.Payment{Row: row.Number, To: row.Account, Amount: row.Amount}
 	}

@@ -119,6 +119,8 @@ func (p *program) receiptOf(ctx context.Context, ledgerName, idText string) (*cl
 		return nil, fmt.Errorf("no transfer has left %v with transaction %v: %w", ledger, id, client.ErrVoid)
 	case found.Receipt == nil:
 		return nil, fmt.Errorf("transaction %v is %s on %v, which is not final, so do not send the funds afresh; check --ledger, and see `harbor tx show`", id, found.Status, ledger)
+	case found.Undone != nil:
+		return nil, fmt.Errorf("%w: %w; send it again from the successor, which `harbor consumer show %d` names", transfers.ErrNeverLeft, found.Undone, ledger.Domain().Ledger)
 	case !found.Receipt.Succeeded():
 		return nil, explainFailure(found.Receipt)
 	}
@@ -130,6 +132,10 @@ func (r *transferReport) describe(w io.Writer, book addressBook) {
 		strings.ReplaceAll(r.Status, "_", " "))
 	if r.Refusal != "" {
 		fmt.Fprintf(w, "It was refused (%s): %s.\n", r.Refusal, describeRefusal(r.Refusal))
+	}
+	if r.Status == transfers.Unknown {
+		fmt.Fprintf(w, "No node of %s says whether it has arrived. Ask again, and do not send the funds afresh.\n", r.ToLedger)
+		return
 	}
 	if r.Successor {
 		fmt.Fprintln(w, "A ledger on its way is retired, so it waits for that ledger's successor.")

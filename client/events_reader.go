@@ -27,7 +27,7 @@ var ErrPruned = errors.New("the events at that cursor are gone from the nodes th
 // block's results and filters them here, since only that proves that none was left out.
 //
 // After the last block of a ledger that has been taken over, it goes on with the successor's first. So the
-// cursor may be that of any ledger of the line.
+// cursor may be that of any ledger of the line. Without one, a name starts with the predecessors that had it.
 //
 // Without Follow, it ends without an error only once it has given all that was saved before the call began. If
 // nothing proves that, the last error matches ErrUnknownStanding.
@@ -84,6 +84,9 @@ func (r *eventReader) start(ctx context.Context, asked *Ledger) error {
 	}
 	for {
 		l, err := asked.ledgerOf(ctx, r.filter.After)
+		if err == nil && !r.filter.After.hasID() {
+			l, err = r.firstLedger(ctx, l)
+		}
 		if err == nil {
 			r.enter(l, r.filter.After)
 			return nil
@@ -95,6 +98,18 @@ func (r *eventReader) start(ctx context.Context, asked *Ledger) error {
 			return err
 		}
 	}
+}
+
+// firstLedger returns where a reader starts whose cursor names no ledger.
+func (r *eventReader) firstLedger(ctx context.Context, asked *Ledger) (*Ledger, error) {
+	if r.filter.OneLedger {
+		return asked, asked.checkCovers(ctx, r.filter.Period)
+	}
+	first, err := asked.holderAt(ctx, r.filter.Since)
+	if err != nil || first == asked {
+		return first, err
+	}
+	return first, asked.client.checkUnpinned(first)
 }
 
 // waitOut returns err, unless that is an outage and the reader a follower.

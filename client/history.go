@@ -71,6 +71,9 @@ func (r *historyReader) read(ctx context.Context, take func([]Entry) bool) error
 	if err := l.ready(ctx); err != nil {
 		return err
 	}
+	if err := l.checkCovers(ctx, r.Period); err != nil {
+		return err
+	}
 	inquiry := l.tracker.Inquire()
 	end, endUnknown := inquiry.Standing(ctx)
 	fate, fateUnknown := inquiry.Fate(ctx)

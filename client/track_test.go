@@ -82,3 +82,21 @@ func TestATransferIsTrackedToADestinationThatIsSlowToAnswer(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, transfers.Delivered, progress.Status)
 }
+
+func TestADeliveredTransferIsNotCalledInFlightWhenItsDestinationFallsSilent(t *testing.T) {
+	w := newWorld(t, time.Minute)
+	var sent chain.Transfer
+	w.Edit(func(n *ledgertest.Network) {
+		result := n.Provider.Send("alice", app.SendTransfer.With(app.Remittance{Ledger: 1, To: bob, Amount: 5}))
+		n.RunUntil(chain.Minute, func() bool {
+			return ledgertest.Ask(n.Consumer("quill"), app.TraceTransfer, app.TransferID{}).Newest > 0
+		})
+		sent, _ = chain.TransferOf(result.Events[1])
+	})
+	w.good.Kill()
+	w.bad.Kill()
+	c := w.connect(w.profile(), client.Options{})
+	progress, err := transfers.Track(t.Context(), c, c.Provider(), sent)
+	require.NoError(t, err)
+	require.Equal(t, transfers.Unknown, progress.Status)
+}

@@ -16,6 +16,8 @@ import (
 
 // The statuses of a transfer. The last two are final.
 const (
+	// Unknown means that the provider has passed it on, and the destination does not say whether it has arrived.
+	Unknown   = "unknown"
 	InFlight  = transfer.InFlight
 	Delivered = transfer.Delivered
 	Returned  = transfer.Returned
@@ -68,7 +70,7 @@ func follow(ctx context.Context, c *client.Client, from *client.Ledger, t chain.
 			}
 		}
 		if err = failure; progress.Status != "" {
-			if last = progress; !toEnd || last.Status != InFlight {
+			if last = progress; !toEnd || last.Status == Delivered || last.Status == Returned {
 				break
 			}
 		}
@@ -153,6 +155,10 @@ func (r *route) look(ctx context.Context, isPatient bool) (Progress, error) {
 	switch {
 	case at.Status == transfer.Forgotten:
 		return Progress{}, ErrForgotten
+	case at.Status == InFlight && home.Value.Sent < id.Number && r.origin.line.State == provider.StateRetired:
+		if err := r.checkBeforeEnd(ctx, home.Height); err != nil {
+			return Progress{}, err
+		}
 	case at.Leg == transfer.ToDestination && silence != nil && passage.Value.Taken >= id.Number:
 		if !isPatient {
 			return r.look(ctx, true)
@@ -169,6 +175,19 @@ func (r *route) look(ctx context.Context, isPatient bool) (Progress, error) {
 		if at.Leg == transfer.FromOrigin || at.Leg == transfer.FromDestination {
 			progress.WaitingFor = chain.ProviderName
 		}
+		// The provider hears of a delivery only later.
+		if at.Leg == transfer.ToDestination && silence != nil {
+			progress.Status = Unknown
+		}
 	}
 	return progress, nil
+}
+
+// checkBeforeEnd is for a block of the origin that lacks the transfer. It fails if that is the last that counts.
+func (r *route) checkBeforeEnd(ctx context.Context, height uint64) error {
+	lineage, err := r.origin.Lineage(ctx)
+	if err != nil || lineage.End == nil || height < lineage.End.Height {
+		return err
+	}
+	return fmt.Errorf("%w: %s was ended before it, with the funds still in the sender's account", ErrNeverLeft, r.origin.Name())
 }

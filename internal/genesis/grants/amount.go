@@ -62,6 +62,10 @@ func parseAmount(text string) (uint64, error) {
 		if strings.Trim(parts[2], "0") != "" {
 			return 0, fmt.Errorf("amount %s is not a whole number", chain.Quote(text, 40))
 		}
+		// Some countries group digits by four.
+		if len(parts[2]) > 2 {
+			return 0, fmt.Errorf("amount %s is ambiguous, as its last separator may group digits or mark decimals; write digits alone", chain.Quote(text, 40))
+		}
 		amount, err := strconv.ParseUint(strings.Map(keepDigit, parts[1]), 10, 64)
 		if err != nil || amount > chain.MaxAmount {
 			return 0, fmt.Errorf("amount %s is over the limit of %d", chain.Quote(text, 40), chain.MaxAmount)
@@ -70,6 +74,14 @@ func parseAmount(text string) (uint64, error) {
 	}
 	return 0, fmt.Errorf("amount %s is not a whole number; write digits alone", chain.Quote(text, 40))
 }
+
+// zeroDecimals ends every amount that parseAmount takes and that has a decimal mark.
+var zeroDecimals = regexp.MustCompile(`[.,]00?$`)
+
+func hasPoint(amount string) bool { return zeroDecimals.MatchString(width.Fold.String(amount)) }
+
+// ErrPoint is for an amount such as 1500.00 in a currency that is shown with decimals, where 1500 units are far less than that.
+var ErrPoint = errors.New("the amount has a decimal mark, but this currency has decimals, and amounts count its smallest units; with 2 decimals, write 1500.00 as 150000")
 
 func keepDigit(r rune) rune {
 	if r < '0' || r > '9' {

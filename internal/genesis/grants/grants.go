@@ -26,11 +26,14 @@ const maxFileBytes = 256 << 20
 // A Resolver turns the text that names an account, such as a key's name, into its address.
 type Resolver func(text string) (chain.Address, error)
 
-// Parse reads "account=amount".
-func Parse(text string, resolve Resolver) (firststate.Grant, error) {
+// Parse reads "account=amount", in a currency that is shown with so many decimals.
+func Parse(text string, resolve Resolver, decimals uint8) (firststate.Grant, error) {
 	account, amount, found := strings.Cut(text, "=")
 	if !found {
 		return firststate.Grant{}, fmt.Errorf("%s is not of the form alice=1000", chain.Quote(text, 80))
+	}
+	if decimals > 0 && hasPoint(strings.TrimSpace(amount)) {
+		return firststate.Grant{}, ErrPoint
 	}
 	return parseGrant(strings.TrimSpace(account), strings.TrimSpace(amount), resolve)
 }
@@ -46,8 +49,8 @@ func parseGrant(account, amount string, resolve Resolver) (grant firststate.Gran
 	return grant, err
 }
 
-// Read is ReadRows for a table in which no account may repeat.
-func Read(file io.Reader, resolve Resolver) ([]firststate.Grant, error) {
+// Read is ReadRows for a table in which no account may repeat, in a currency that is shown with so many decimals.
+func Read(file io.Reader, resolve Resolver, decimals uint8) ([]firststate.Grant, error) {
 	rows, err := ReadRows(file, resolve)
 	if err != nil {
 		return nil, err
@@ -56,6 +59,9 @@ func Read(file io.Reader, resolve Resolver) ([]firststate.Grant, error) {
 	for i, r := range rows {
 		if earlier, repeated := funded[r.Account]; repeated {
 			return nil, fmt.Errorf("row %d: row %d funds the same account; keep one row, with its whole amount", r.Number, earlier)
+		}
+		if decimals > 0 && r.HasPoint {
+			return nil, fmt.Errorf("row %d: %w", r.Number, ErrPoint)
 		}
 		grants[i], funded[r.Account] = r.Grant, r.Number
 	}
@@ -66,6 +72,8 @@ func Read(file io.Reader, resolve Resolver) ([]firststate.Grant, error) {
 type Row struct {
 	firststate.Grant
 	Number int
+	// HasPoint means that the amount has a decimal mark. See ErrPoint.
+	HasPoint bool
 }
 
 // ReadRows reads a table of accounts and amounts, as any spreadsheet saves one. Without a header
@@ -109,7 +117,7 @@ func ReadRows(file io.Reader, resolve Resolver) ([]Row, error) {
 		if total += grant.Amount; total > chain.MaxAmount {
 			return nil, fmt.Errorf("row %d: the total passes the limit of %d on a ledger's supply", r.number, chain.MaxAmount)
 		}
-		grants = append(grants, Row{grant, r.number})
+		grants = append(grants, Row{grant, r.number, hasPoint(r.cell(layout.amount))})
 	}
 	if err := cmp.Or(layout.checkEven(rows), layout.checkNotes(rows)); err != nil {
 		return nil, err

@@ -49,7 +49,7 @@ var sameFunding = map[string]string{
 
 func TestAFundingFileReadsTheSameHoweverItWasSaved(t *testing.T) {
 	for name, text := range sameFunding {
-		listed, err := grants.Read(strings.NewReader(text), resolve)
+		listed, err := grants.Read(strings.NewReader(text), resolve, 0)
 		require.NoError(t, err, name)
 		require.Equal(t, []firststate.Grant{{Account: alice, Amount: 1_500_000}, {Account: bob, Amount: 25}}, listed, name)
 	}
@@ -87,17 +87,17 @@ func TestADoubtfulFundingFileIsRefusedWithTheRowAndTheCause(t *testing.T) {
 		"alice,1\n\"bob,2\n":                   "row 2: a quotation mark",
 		"account,amount,balance\nalice,1,2":    "row 1: several columns",
 	} {
-		_, err := grants.Read(strings.NewReader(text), resolve)
+		_, err := grants.Read(strings.NewReader(text), resolve, 0)
 		require.Error(t, err, "%q", text)
 		require.Regexp(t, want, err.Error(), "%q", text)
 	}
 }
 
 func TestAGrantOnTheCommandLineIsAnAccountAndAnAmount(t *testing.T) {
-	grant, err := grants.Parse("alice=1000", resolve)
+	grant, err := grants.Parse("alice=1000", resolve, 0)
 	require.NoError(t, err)
 	require.Equal(t, firststate.Grant{Account: alice, Amount: 1000}, grant)
-	_, err = grants.Parse("alice", resolve)
+	_, err = grants.Parse("alice", resolve, 0)
 	require.ErrorContains(t, err, "alice=1000")
 }
 
@@ -106,7 +106,7 @@ func FuzzFundingThatIsReadCanBeBuilt(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if listed, err := grants.Read(strings.NewReader(text), resolve); err == nil {
+		if listed, err := grants.Read(strings.NewReader(text), resolve, 0); err == nil {
 			_, err = firststate.Build(listed)
 			require.NoError(t, err)
 		}

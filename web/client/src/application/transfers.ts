@@ -41,8 +41,8 @@ export function transferAt(events: readonly AnyEvent[], index: number): Transfer
 }
 
 /**
- * Where a transfer stands. `never_left` means that its ledger was retired, and that a successor started from before it.
- * `unknown` means that one answer lagged behind another, or that the transfer is very old.
+ * Where a transfer stands. `never_left` means that its ledger was retired, and ended or was taken over before it.
+ * `unknown` means that an answer was missing or lagged behind another, or that the transfer is very old.
  */
 export interface TransferStatus {
   status: "in_flight" | "delivered" | "returned" | "never_left" | "unknown";
@@ -59,8 +59,8 @@ interface Counts {
   received: number;
 }
 
-type Trace = Counts & { newest: number; forgotten: number; refusal?: string };
-type Passage = { origin: Counts; destination: Counts; taken: number; refusal?: string; queued?: boolean };
+type Trace = Counts & { sent: number; newest: number; forgotten: number; refusal?: string };
+type Passage = { origin: Counts; destination: Counts; refusal?: string; queued?: boolean };
 type Line = { ledger_id: number; state: string; predecessor_id?: number; succession?: { sent: number } };
 
 const lineOf = (id: number, ask: AskLedger) => ask<Line>(0, "line", { ledger_id: id });
@@ -93,10 +93,13 @@ async function sight({ origin, number, destination }: Transfer, heir: number, as
   const hub = await ask<Passage>(0, "passage", { origin, number, destination });
   const home = await traceOn(heir);
   if (home.refusal) return { status: "returned", refusal: home.refusal };
+  const hasEnded = async () => Boolean((await ask<{ end?: object }>(0, "lineage", { id: heir })).end);
+  if (home.sent < number && (await hasEnded())) return { status: "never_left" };
   if (hub.origin.received < number) return { status: "in_flight", waiting_for: 0 };
   if (hub.refusal) return { status: "in_flight", waiting_for: heir, refusal: hub.refusal };
+  // The provider hears of a delivery only later, so it cannot speak for a destination that is silent.
   const lags = home.received < hub.origin.confirmed || hub.destination.received < (there?.confirmed ?? 0);
-  if (lags || (!there && hub.taken >= number)) return { status: "unknown" };
+  if (lags || !there) return { status: "unknown" };
   if (there?.refusal) return { status: "in_flight", waiting_for: 0, refusal: there.refusal };
   const hasArrived = (there?.newest ?? 0) >= number;
   if (number <= home.forgotten && (hasArrived || !hub.queued)) return { status: "unknown" };

@@ -45,11 +45,13 @@ export class EventReader {
   readonly #catalog: Catalog;
   readonly #options: EventOptions;
   readonly #followedName: string | undefined;
+  readonly #isByName: boolean;
   readonly #began = new Moment();
 
   /** `name` is given if the caller asked for the ledger by it. */
   constructor(catalog: Catalog, options: EventOptions, name?: string) {
     [this.#catalog, this.#options, this.#followedName] = [catalog, options, options.follow ? name : undefined];
+    this.#isByName = name !== undefined;
   }
 
   /** Yields a page for each block. `findMeant` gives the ledger to start on, unless the cursor names one. */
@@ -58,7 +60,9 @@ export class EventReader {
     const account = given === undefined ? undefined : formatAddress(parseAddress(given));
     const cursor = parseCursor(after);
     const { ledgerId } = cursor;
-    const first = await this.#endure(() => (ledgerId === undefined ? findMeant() : this.#findKin(asked, ledgerId)));
+    const first = await this.#endure(async () =>
+      ledgerId === undefined ? this.#findFirst(await findMeant()) : this.#findKin(asked, ledgerId),
+    );
     let successor = yield* this.#readLedger(first, cursor, account);
     while (successor !== undefined) {
       const id: number = successor;
@@ -67,6 +71,14 @@ export class EventReader {
       yield { events: [], cursor: cursorAt(id, 1) };
       successor = yield* this.#readLedger(next, { height: 1, passed: 0 }, account);
     }
+  }
+
+  /** Returns where a reader without a cursor starts. A name covers the first ledger of its line, if that had it too. */
+  async #findFirst(meant: Entry): Promise<Entry> {
+    const [catalog, { signal }] = [this.#catalog, this.#options];
+    const id = this.#isByName ? await catalog.currencyOf(meant, signal) : meant.id;
+    const first = id === meant.id ? meant : await catalog.byId(id, signal);
+    return first.name === meant.name ? first : meant;
   }
 
   /** Returns the ledger that a cursor names, if it is of the same line as the one that was asked. */

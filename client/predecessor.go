@@ -1,0 +1,45 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"harbor/chain"
+)
+
+// holderAt returns the ledger that this one's name meant at a time, as far back as takeovers have kept the name.
+// A ledger that was opened by its id stands for itself.
+func (l *Ledger) holderAt(ctx context.Context, t chain.Time) (*Ledger, error) {
+	if !l.byName {
+		return l, nil
+	}
+	currency, err := l.currency(ctx)
+	// Ids fall along the way, down to the currency's.
+	for err == nil && l.domain.Ledger > currency {
+		var lineage Lineage
+		var genesis *chain.Genesis
+		if t != 0 {
+			if genesis, err = l.Genesis(ctx); err != nil || genesis.Time <= t {
+				break
+			}
+		}
+		if lineage, err = l.Lineage(ctx); err != nil || lineage.Predecessor == nil || lineage.Predecessor.Name != l.name {
+			break
+		}
+		l = l.client.Open(l.name, lineage.Predecessor.ID, lineage.Predecessor.Slot)
+	}
+	return l, err
+}
+
+// checkCovers is for a reader of one ledger. It fails if a period begins, or ends, while the name meant a predecessor.
+func (l *Ledger) checkCovers(ctx context.Context, p Period) error {
+	if p == (Period{}) {
+		return nil
+	}
+	holder, err := l.holderAt(ctx, cmp.Or(p.Since, p.Until))
+	if err != nil || holder == l {
+		return err
+	}
+	return fmt.Errorf("the period reaches back to %v, which has been taken over; ask for each ledger from that one to %v by its id", holder, l)
+}

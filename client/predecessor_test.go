@@ -1,0 +1,48 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server/servertest"
+)
+
+func TestANameDoesNotHideItsPredecessorsEvents(t *testing.T) {
+	t.Parallel()
+	start := chain.TimeOf(time.Now().Add(-time.Hour))
+	w := serveWorld(t, servertest.NewOf(t, ledgertest.Config{Start: start, Consumers: []string{"quill"}}))
+	var launchedAt chain.Time
+	w.Edit(func(n *ledgertest.Network) {
+		quill := n.Consumer("quill")
+		quill.Send("alice", pay(bob, 1)...)
+		n.Pass(provider.Motion{Retire: new(quill.ID())})
+		n.RunUntil(chain.Day, func() bool {
+			return ledgertest.Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: 1}).State == provider.StateRetired
+		})
+		heir := n.LaunchAs(n.NewSuccessor("quill", quill))
+		launchedAt = heir.Genesis.Time
+		heir.Send("alice", pay(bob, 2)...)
+		n.Step()
+	})
+	profile := w.profile()
+	profile.URLs["quill"] = []string{w.Serve("quill").URL}
+	quill, err := w.connect(profile, client.Options{}).Ledger(t.Context(), "quill")
+	require.NoError(t, err)
+
+	_, _, err = readEvents(t, quill, client.EventFilter{})
+	require.ErrorContains(t, err, "its successor's start at 0:0@2", "no node of the predecessor is in reach")
+	_, _, err = readEvents(t, quill, client.EventFilter{OneLedger: true, Period: client.Period{Since: start}})
+	require.ErrorContains(t, err, "reaches back")
+	for _, err := range client.Statement(t.Context(), quill, client.StatementRequest{Account: bob, Period: client.Period{Since: start}}) {
+		require.ErrorContains(t, err, "reaches back")
+	}
+	deposits, _, err := readEvents(t, quill, client.EventFilter{Period: client.Period{Since: launchedAt}})
+	require.NoError(t, err)
+	require.Len(t, deposits, 1)
+}

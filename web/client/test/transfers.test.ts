@@ -1,0 +1,31 @@
+// Where a transfer stands, by answers that are made up. No ledger runs here.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { type AskLedger, locateTransfer } from "../src/application/transfers.js";
+
+const transfer = { origin: 1, number: 1, destination: 2, asset: 1, from: "", to: "", amount: 25 };
+
+/** The destination is silent. The origin has sent so many transfers, and the provider has had them all. */
+function asking(sent: number, end?: object): AskLedger {
+  const none = { confirmed: 0, received: 0 };
+  return async <T>(ledger: number, name: string, request: object) => {
+    if (ledger === 2) throw new Error("it is silent");
+    const answers: Record<string, object> = {
+      line: { ...request, state: "running" },
+      lineage: { end },
+      passage: { origin: { ...none, received: sent }, destination: none, taken: 0, queued: true },
+      "harbor-transfer": { ...none, sent, newest: 0, forgotten: 0 },
+    };
+    return answers[name] as T;
+  };
+}
+
+test("a silent destination may have had the transfer", async () => {
+  assert.deepEqual(await locateTransfer(transfer, asking(1)), { status: "unknown" });
+});
+
+test("a transfer past its ledger's end never left, also before there is a successor", async () => {
+  assert.equal((await locateTransfer(transfer, asking(0))).status, "in_flight");
+  assert.deepEqual(await locateTransfer(transfer, asking(0, { height: 7 })), { status: "never_left" });
+});
