@@ -38,7 +38,7 @@ func TestAFollowerThatStartsInAnOutageReadsTheLedgerThatHasTheNameByThen(t *test
 	require.EqualValues(t, 1, quill.Domain().Ledger)
 	w.provider.Thaw()
 	w.good.Thaw()
-	require.Equal(t, []uint64{3}, follow(t, quill, 1, func() {}))
+	require.Equal(t, []uint64{1, 3}, follow(t, quill, 2, func() {}), "the name covers its predecessor, without the payment that was undone")
 }
 
 func TestALedgerWhoseNextBlockIsDueNeedsNoProvider(t *testing.T) {

@@ -261,7 +261,12 @@ test("a follower that starts with no node in reach reads the ledger that has the
   });
   const tessel = await client.ledger("tessel");
   isOffline = false;
-  assert.equal((await tessel.events({ follow: true }).next()).value?.cursor, "2:0@3");
+  const cursors = [];
+  for await (const { cursor } of tessel.events({ follow: true })) {
+    cursors.push(cursor);
+    if (cursor === "2:0@3") break;
+  }
+  assert.deepEqual([cursors[0], cursors.at(-1)], ["2:0@2", "2:0@3"], "the name covers its predecessor");
 });
 
 test("the provider's cursor is refused on a consumer, and one without an id everywhere", async () => {
