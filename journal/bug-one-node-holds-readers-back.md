@@ -11,3 +11,5 @@ Found by an independent tester (a model).
 **Test.** `TestANodeThatGivesOneBlockAtATimeLosesItsTurn` in `client`, and "a node that gives one block at a time…" in `web/client/test/standing.test.ts`.
 
 **Cost.** The slow node is still asked in its turn. A reader that names only that node has no other to go to, and is not warned.
+
+**What remains.** If an honest page takes longer to fetch and check than the hedge of 1.2 s and the slow node's answer together, the slow node wins with its one block. The test's first form counted pages, and showed that under the race detector on a busy machine: 87 pages for 110 blocks. It now checks only that the turn passes.
