@@ -9,7 +9,7 @@ import (
 func TestAVoteIsWithdrawnThoughItCouldNoLongerBeCast(t *testing.T) {
 	t.Parallel()
 	sh := startDevnet(t, "--consumers 0 --set block_interval=300ms")
-	const motion = "settings vote retire_after=4s "
+	const motion = "settings vote retire_after=64s "
 	sh.run(motion + "--from v0")
 	sh.run(motion + "--from v1")
 	sh.vote("settings vote block_interval=500ms")
