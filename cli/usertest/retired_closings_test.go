@@ -112,12 +112,20 @@ func TestALedgerThatLostItsQuorumAtAnyMomentIsClosedOnceItsValidatorsReturn(t *t
 	require.Equal(t, "closings", sh.awaitEnd("quill")["by"])
 }
 
-func TestAVoteEndsALedgerThatHasLostHalfItsValidators(t *testing.T) {
+func TestAVoteEndsALedgerThatHasLostHalfItsValidators(t *testing.T) { endByVote(t, false) }
+
+func TestAVoteEndsALedgerThatLostHalfItsValidatorsAtAnyMoment(t *testing.T) { endByVote(t, true) }
+
+func endByVote(t *testing.T, mayBeInARound bool) {
 	t.Parallel()
 	sh := startDevnet(t, "--consumers 1"+briefPeriods)
 	sh.run("pay --ledger quill --from alice --to bob --amount 777")
 	owed := sh.balance("bob", "quill")
+	if !mayBeInARound {
+		sh.haltBetweenBlocks()
+	}
 	sh.retireUnclosed()
+	sh.control(supervisor.Control.ResumeRelay, "quill")
 	id := sh.json("pay --ledger quill --from alice --to bob --amount 2 --sign-only --expires-in 2s")["id"].(string)
 	last := sh.report("v0").Height
 	hasVoted := func(validator string) bool {
@@ -125,7 +133,7 @@ func TestAVoteEndsALedgerThatHasLostHalfItsValidators(t *testing.T) {
 		return record.HasVoted(last+1) || sh.isLocked(validator)
 	}
 	sh.await("two have closed it, unless they have voted for a block that the others may hold", func() bool {
-		return strings.Contains(sh.run("consumer show quill"), "v0, v1, at block") || hasVoted("v0") || hasVoted("v1")
+		return strings.Contains(sh.run("consumer show quill"), "v0, v1, at block") || mayBeInARound && (hasVoted("v0") || hasVoted("v1"))
 	})
 	sh.refuse("vote with --height", "consumer end quill --from v0")
 	sh.refuse("vote with --height", fmt.Sprint("consumer end quill --from v0 --height ", last-1))

@@ -97,7 +97,7 @@ func (r *retirees) secure(ctx context.Context, l *ledger, record *retirement) (e
 	case end == nil:
 		return r.copyFromNode(ctx, l)
 	case end.Height == 0:
-		return err
+		return errors.Join(err, noteNoBlocks(r.Home, genesis.Ledger))
 	case isPublished(r.Home, end.State):
 		return nil
 	}

@@ -105,6 +105,15 @@ func setAsideIfDamaged(path string) (damage error) {
 	return errors.Join(err, os.Rename(path, path+damagedExtension))
 }
 
+// noteNoBlocks makes the empty copy of a ledger that has ended before its first block, unless the node gave one earlier.
+func noteNoBlocks(h home.Home, id chain.LedgerID) error {
+	path := retiredPath(h, id, snapshotExtension)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return home.WriteFile(path, nil)
+}
+
 // isAt goes by the height alone if a takeover has recorded no more.
 func (s *LastState) isAt(end *staking.End) bool {
 	return s.Header.Height == end.Height && (end.Hash == chain.Hash{} || end.Hash == s.Header.Hash())
