@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -79,12 +80,12 @@ func (s *service) PutFirstState(ctx context.Context, stream *connect.ClientStrea
 		return nil, err
 	}
 	err = s.loader.do(ctx, func() error {
-		found, err := firststate.Verify(file, size)
+		found, err := firststate.Verify(callsFile{ctx, file}, size)
 		if err == nil && found != root {
 			err = errors.New("the file holds a state of another root")
 		}
 		if err != nil {
-			return invalid("data", err)
+			return cmp.Or(ctx.Err(), invalid("data", err))
 		}
 		return s.diskError(file.Keep())
 	})
@@ -223,9 +224,38 @@ func (s *service) writeLastState(ctx context.Context, file *os.File, minHeight u
 				return err
 			}
 		}
-		return readState(version, func() error { return s.diskError(snapshot.Write(file, version, codec.Encode(header))) })
+		return readState(version, func() error {
+			err := snapshot.Write(callsFile{ctx, file}, version, codec.Encode(header))
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return s.diskError(err)
+		})
 	})
 	return header, err
+}
+
+// A callsFile fails once its call has ended. A large state takes minutes, and a node that stops or changes shift waits for every call.
+type callsFile struct {
+	ctx  context.Context
+	file interface {
+		io.Writer
+		io.ReaderAt
+	}
+}
+
+func (f callsFile) Write(data []byte) (int, error) {
+	if err := f.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return f.file.Write(data)
+}
+
+func (f callsFile) ReadAt(data []byte, offset int64) (int, error) {
+	if err := f.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return f.file.ReadAt(data, offset)
 }
 
 // sendFile sends a whole file in parts, and closes it.
