@@ -240,6 +240,8 @@ func (c Control) exchange(ctx context.Context, verb string, request controlReque
 	if err != nil {
 		return reply, err
 	}
+	ctx, stop := whileAnswering(ctx, access.Address, frozenAfter)
+	defer stop()
 	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+access.Address+"/"+verb, bytes.NewReader(body))
 	if err != nil {
 		return reply, err
