@@ -169,6 +169,12 @@ func (c *Config) standstill(blocks *blockstore.Store) (_ standstill, found bool)
 
 // holdsSeat reports whether a quorum may need this node: it has a key of its newest block's set, or of the checkpoint's.
 func (c *Config) holdsSeat(signers *chain.Set) bool {
+	// A shared signer's keys are known only to a node that has started.
+	if c.Shared != nil {
+		_, wasSeated := signers.ByName(c.Validator)
+		_, isSeated := c.Checkpoint.Set.ByName(c.Validator)
+		return wasSeated || isSeated
+	}
 	return slices.ContainsFunc(c.keys, func(key chain.PublicKey) bool {
 		_, wasSeated := signers.ByKey(key)
 		_, isSeated := c.Checkpoint.Set.ByKey(key)

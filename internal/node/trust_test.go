@@ -45,6 +45,9 @@ func TestANodeDoesNotStartFromWhatIsTooOldOrContradictsItsCheckpoint(t *testing.
 	require.ErrorContains(t, refusal(validator, empty, n.Now), "get a newer file")
 	later := n.Now.Add(chain.Day)
 	require.ErrorContains(t, refusal(validator, held, later), "resume-network "+first.Certificate.Block.String())
+	host := follower
+	host.Shared, host.Validator = quietLine{}, "v0"
+	require.ErrorContains(t, refusal(host, held, later), "resume-network "+first.Certificate.Block.String(), "its signer has not told it the keys yet")
 	validator.Consent = Consent{Block: chain.Hash{1}, Time: later}
 	require.Error(t, refusal(validator, held, later), "the consent is for another block")
 	validator.Consent.Block = first.Certificate.Block
