@@ -26,6 +26,7 @@ type rollCall struct {
 	greetedAt time.Duration
 	// carried are the calls of others whose answers this node would still pass on.
 	carried []carriedCall
+	twin    twinCall
 }
 
 type carriedCall struct {
@@ -60,6 +61,7 @@ func (r *Recovery) isStillLinking(h *height.Height, now time.Duration) bool {
 
 // CallRoll asks a few peers for the answers that are missing, while this validator may not sign or prepare.
 func (r *Recovery) CallRoll(h *height.Height, alarm *pace.Alarm) {
+	r.callTwin(h, alarm.Now)
 	c, members := &r.rollCall, h.Set.Members()
 	locks := r.Seat.AwaitedLocks(h)
 	if !r.Seat.TakesPart(h) || r.Seat.MaySign(h) && len(locks) == 0 || !alarm.Reached(c.calledAt+pace.AskEvery) {
@@ -92,7 +94,7 @@ func (r *Recovery) OnCall(h *height.Height, p *peerset.Peer, call *wire.Call) {
 		if carried := r.carryCall(p, call); carried != nil && !isHandedOn(p, call) {
 			r.handOn(h, carried)
 		}
-	default:
+	case !r.isTwinNonce(call.Nonce):
 		// It may be asked for either key around a rotation.
 		r.Seat.Pen.Answer(&signer.Request{Position: &signer.Position{Nonce: call.Nonce, At: r.Seat.Position(h)}}, func(reply *signer.Reply) {
 			for i, key := range reply.Keys {
@@ -146,16 +148,22 @@ func (r *Recovery) carryCall(caller *peerset.Peer, call *wire.Call) *carriedCall
 // signature, so a bad one is not held against it. It reports whether the answer counts here.
 func (r *Recovery) OnAnswer(h *height.Height, p *peerset.Peer, answer *wire.Answer) (counts bool) {
 	r.bringBack(p, answer.Nonce, answer.Key, &wire.Message{Answer: answer})
+	r.hearTwin(p, answer)
 	_, isMember := h.Set.ByKey(answer.Key)
-	if answer.Nonce != r.Nonce || p.Seat < 0 || !isMember || r.hasVouched(answer.Key) || !r.Affords(p, peerset.CostOfAnswer/2) {
-		return false
-	}
-	r.Work.VoteSignatures.Add(1)
-	if !answer.Key.Verify(chain.PositionDigest(r.Domain, answer.Nonce, answer.Position, answer.Lost), answer.Signature) {
+	if answer.Nonce != r.Nonce || p.Seat < 0 || !isMember || r.hasVouched(answer.Key) || !r.isSigned(p, answer) {
 		return false
 	}
 	r.Seat.Restart.OnAnswer(answer.Key, consensus.Answer{Position: answer.Position, Lost: answer.Lost || r.hasForgotten(answer.Position, answer.Key)})
 	return true
+}
+
+// isSigned checks an answer, if the peer that has brought it can afford that.
+func (r *Recovery) isSigned(p *peerset.Peer, answer *wire.Answer) bool {
+	if !r.Affords(p, peerset.CostOfAnswer/2) {
+		return false
+	}
+	r.Work.VoteSignatures.Add(1)
+	return answer.Key.Verify(chain.PositionDigest(r.Domain, answer.Nonce, answer.Position, answer.Lost), answer.Signature)
 }
 
 // bringBack passes an Answer or a Lock from the holder of its key, or the second carrier, to whoever has called for it, once.
