@@ -21,13 +21,22 @@ type Legacy struct {
 	waiting []verify.Candidate
 }
 
-// Beat returns the node's sign of life for a shared signer, which holds some keys.
-func (e *Engine) Beat(own []chain.PublicKey) shift.Beat {
-	isLonely := e.stopped() || e.standing.SeekCompany(e.height, own)
+// Beat returns the node's sign of life for a shared signer, which holds some keys. confirm is an event, for
+// when the signer has answered that the node's shift goes on.
+func (e *Engine) Beat(own []chain.PublicKey) (_ shift.Beat, reach shift.Reach, confirm func()) {
+	isLonely := e.stopped() || e.standing.SeekCompany(e.height, own) || e.JudgeClock().BreaksVoting()
+	if !e.stopped() {
+		reach = e.standing.CountReach(e.height, own)
+	}
+	sentAt := e.env.Uptime()
+	confirm = func() {
+		e.standing.OnShift(sentAt)
+		e.advance()
+	}
 	return shift.Beat{
 		Height: e.head.Height, ProviderHeight: e.head.NextProviderHeight, Lonely: isLonely, AtWork: !e.seat.IsFollower(),
 		InTouch: e.standing.InTouch() && !isLonely, Signing: !e.stopped() && e.seat.IsSigning(e.height),
-	}
+	}, reach, confirm
 }
 
 // EndShift stops the engine with shift.ErrOver. Its jobs still end in good order, so that the state stays whole.

@@ -23,7 +23,7 @@ import (
 func (s service) judge(status *server.Status) {
 	// The clock comes last, since the other problems end signing whatever it says.
 	defer func() {
-		if silence := cmp.Or(s.troubleWithSigner(), s.silenceOfSigner()); silence != "" {
+		if silence := cmp.Or(s.troubleWithSigner(), s.silenceOfSigner(), s.hungDisk()); silence != "" {
 			status.Problem, status.Signing = silence, false
 		}
 		clock := s.judgeClock()
@@ -127,4 +127,14 @@ func (a *keyAlarm) look() {
 		a.loggedAt = time.Now()
 		a.node.config.Log.Error(clock.Problem())
 	}
+}
+
+// HungDisk begins a problem that may pass by itself.
+const HungDisk = "THE DISK HANGS"
+
+func (s service) hungDisk() string {
+	if !s.dir.Hangs() {
+		return ""
+	}
+	return HungDisk + ": a write to " + s.config.Dir + " has not returned for seconds, so this node cannot vote; check the disk"
 }

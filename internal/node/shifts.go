@@ -36,6 +36,8 @@ type lineage struct {
 	answer        atomic.Pointer[shift.Answer]
 	troubledSince atomic.Pointer[time.Time]
 	stopBeats     context.CancelFunc
+	// lonelyBeats counts those in a row at which the host stood by and was lonely.
+	lonelyBeats int
 }
 
 func newLineage() *lineage {
@@ -50,13 +52,18 @@ func (l *lineage) stop(err error) { l.newest.Load().stop(err) }
 func (l *lineage) beat(ctx context.Context, signer SharedSigner) {
 	for alive := true; alive; alive = sleep.For(ctx, shift.BeatEvery) {
 		n, beat := l.newest.Load(), &shift.Beat{Lonely: true}
+		call, confirm := &shift.Call{Shift: n.shift, Beat: beat}, func() {}
 		if n.isStarted.Load() {
 			// An engine that hangs holds the beat up, as it should.
-			n.with(func(e *engine.Engine) { *beat = e.Beat(l.answer.Load().Keys) })
+			n.with(func(e *engine.Engine) { *beat, call.Reach, confirm = e.Beat(l.answer.Load().Keys) })
+			n.beckon(beat.Lonely)
+			if n.dir.Hangs() {
+				beat.Lonely, beat.InTouch = true, false
+			}
 			// A retired ledger has no quorum to be in touch with.
 			beat.InTouch = beat.InTouch || n.isRetired() && n.isRunning() && n.isReadable()
 		}
-		answer, err := signer.Call(&shift.Call{Shift: n.shift, Beat: beat})
+		answer, err := signer.Call(call)
 		if err != nil {
 			l.stop(err)
 			continue
@@ -66,6 +73,8 @@ func (l *lineage) beat(ctx context.Context, signer SharedSigner) {
 		}
 		if answer.Shift != n.shift && n.isStarted.Load() {
 			n.with((*engine.Engine).EndShift)
+		} else if answer.Shift == n.shift && beat.AtWork {
+			n.with(func(*engine.Engine) { confirm() })
 		}
 	}
 }
@@ -144,9 +153,25 @@ func (n *Node) peerListen() string {
 	return n.config.PeerListen
 }
 
-// maySpeakTo is rule H3. Only a peer with a key can be a validator that is restarting.
-func (n *Node) maySpeakTo(keys []chain.PublicKey) bool {
-	if n.shift == 0 || len(keys) == 0 || (shift.Session{Line: n.config.Shared, Number: n.shift}).Confirm() == nil {
+// beckon has a host that stands by, and finds nobody to dial, listen for half of the time. Its address may be the only one
+// that is published. It takes each beat.
+func (n *Node) beckon(isLonely bool) {
+	const spell = 20
+	l := n.lineage
+	if l.lonelyBeats++; !isLonely || n.shift != 0 || n.config.PeerListen == "" {
+		l.lonelyBeats = 0
+	}
+	if l.lonelyBeats%(2*spell) != spell {
+		return
+	}
+	if err := n.mesh.ListenFor(n.config.PeerListen, spell*shift.BeatEvery); err != nil && n.isRunning() {
+		n.config.Log.Warn("this host reaches no validator, and cannot listen for one", "cause", err)
+	}
+}
+
+// maySpeak is rule H3. It holds for followers too, which take what a new link says for fresh.
+func (n *Node) maySpeak() bool {
+	if n.shift == 0 || (shift.Session{Line: n.config.Shared, Number: n.shift}).Confirm() == nil {
 		return true
 	}
 	n.with((*engine.Engine).EndShift)

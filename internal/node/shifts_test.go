@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/chain"
 	"harbor/internal/signer/shift"
 )
 
@@ -61,7 +60,7 @@ func TestANodeGoesOnAndOffShiftWithoutLoadingItsStateAgain(t *testing.T) {
 		line.pass <- struct{}{}
 		rival := desk.Join("b", true)
 		takeShift(rival)
-		require.False(t, n.maySpeakTo([]chain.PublicKey{{1}}), "rule H3")
+		require.False(t, n.maySpeak(), "rule H3")
 		succeed()
 		require.Nil(t, n.signer)
 

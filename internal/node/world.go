@@ -24,7 +24,7 @@ type lateMesh struct{ *peer.Mesh }
 type handler struct{ *Node }
 
 func (h handler) Linked(id peer.ID, keys []chain.PublicKey) {
-	if h.maySpeakTo(keys) {
+	if h.maySpeak() {
 		h.with(func(e *engine.Engine) { e.Linked(id, keys) })
 	}
 }

@@ -1,11 +1,15 @@
 package intake
 
-import "harbor/internal/engine/verify"
+import (
+	"slices"
 
-// Bequeath returns the clients' transactions that a block could hold, for the next engine in this process.
+	"harbor/internal/engine/verify"
+)
+
+// Bequeath returns the clients' transactions, for the next engine in this process.
 func (in *Pools) Bequeath() (waiting []verify.Candidate) {
 	entries, _ := in.Clients.Since(0)
-	for _, entry := range entries {
+	for _, entry := range slices.Concat(entries, in.Clients.Parked()) {
 		waiting = append(waiting, verify.Candidate{Tx: entry.Tx, Backlog: entry.Backlog})
 	}
 	return waiting

@@ -50,6 +50,11 @@ func (p *Pool) unfile(oldest *Entry) {
 	}
 }
 
+// Parked returns the entries that wait for their predecessors, the oldest first.
+func (p *Pool) Parked() []*Entry {
+	return slices.DeleteFunc(slices.Clone(p.parked.entries), hasLeftParking)
+}
+
 func hasLeftParking(e *Entry) bool { return e.gone || e.place != 0 }
 
 // unpark makes a parked entry ready, if its owner has room. Otherwise the next sweep tries again.

@@ -257,7 +257,7 @@ func (p *Pool) Sweep(final Ledger, stands func(*Entry) bool, left func(e *Entry,
 	}
 	wasted := 0
 	// A ready entry lies after its predecessor, whose fate is thus known.
-	for _, e := range slices.Concat(p.ready.entries, slices.DeleteFunc(slices.Clone(p.parked.entries), hasLeftParking)) {
+	for _, e := range slices.Concat(p.ready.entries, p.Parked()) {
 		if e.saved = final.Saved(e.ID); !e.saved && p.keeps(e, final, stands) {
 			continue
 		}

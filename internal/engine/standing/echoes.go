@@ -72,15 +72,18 @@ func (w *Watcher) expectsBlock(h *height.Height) bool {
 		!w.IsHalted(h.Parent) && now < w.proof.timelyAt+slowFor
 }
 
-// An owedEcho is a follower's. A follower relies on this node's word that it is current, so it counts as a reader here.
+// An owedEcho waits until the node is known to have held its seat when the echo came. A follower's waits for more: it
+// relies on this node's word that it is current, so it counts as a reader here.
 type owedEcho struct {
 	to     *peerset.Peer
 	number uint32
+	cameAt time.Duration
 	isDue  bool
 }
 
 // OnEcho returns a peer's echo, or takes one of the node's own that has come back.
 func (w *Watcher) OnEcho(h *height.Height, p *peerset.Peer, echo *wire.Echo) {
+	isPeers := func(o *owedEcho) bool { return o.to == p }
 	switch {
 	case echo.Height != 0:
 		if p.OnEcho(echo.Number); p.Seat >= 0 {
@@ -90,12 +93,15 @@ func (w *Watcher) OnEcho(h *height.Height, p *peerset.Peer, echo *wire.Echo) {
 		w.NoteHeight(h, p, echo.Height)
 	case !w.Affords(p, peerset.CostOfMessage):
 	case len(p.Keys) > 0:
+		w.owed = slices.DeleteFunc(w.owed, isPeers)
+		w.owed = append(w.owed, &owedEcho{to: p, number: echo.Number, cameAt: w.Uptime(), isDue: true})
+		w.returnOwedEchoes(h)
 		// A validator that hears too few others takes a packet only if one of them is current.
-		if w.returnEcho(h, p, echo.Number); p.Seat >= 0 && w.IsHalted(h.Parent) && len(w.proof.readers) == 0 {
+		if p.Seat >= 0 && w.IsHalted(h.Parent) && len(w.proof.readers) == 0 {
 			w.Await(h, Glance, func(bool) {})
 		}
-	case !slices.ContainsFunc(w.owed, func(o *owedEcho) bool { return o.to == p }):
-		owed := &owedEcho{to: p, number: echo.Number}
+	case !slices.ContainsFunc(w.owed, isPeers):
+		owed := &owedEcho{to: p, number: echo.Number, cameAt: w.Uptime()}
 		w.owed = append(w.owed, owed)
 		w.Await(h, vouch, func(bool) { owed.isDue = true })
 	}
@@ -107,13 +113,16 @@ func (w *Watcher) returnEcho(h *height.Height, p *peerset.Peer, number uint32) {
 	}
 }
 
-// returnOwedEchoes tells each follower whose wait is over whether this node is current.
+// returnOwedEchoes returns those whose wait is over, and tells each follower whether this node is current.
 func (w *Watcher) returnOwedEchoes(h *height.Height) {
 	w.owed = slices.DeleteFunc(w.owed, func(o *owedEcho) bool {
-		if o.isDue {
-			w.Announce(h, peerset.To(o.to))
-			w.returnEcho(h, o.to, o.number)
+		if !o.isDue || w.proof.holdsSeatAsOf(o.cameAt) < o.cameAt {
+			return false
 		}
-		return o.isDue
+		if len(o.to.Keys) == 0 {
+			w.Announce(h, peerset.To(o.to))
+		}
+		w.returnEcho(h, o.to, o.number)
+		return true
 	})
 }

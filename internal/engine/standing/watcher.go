@@ -32,7 +32,7 @@ type Watcher struct {
 	caughtUp bool
 	// askedAt is when a peer was last asked why the head has not moved.
 	askedAt time.Duration
-	// owed are the followers' echoes that wait for this node's own, at most one of each.
+	// owed are the echoes that wait to be returned, at most one of each peer.
 	owed []*owedEcho
 	// currentUntil is an uptime, so that a node which has been frozen is not current as it wakes.
 	currentUntil  atomic.Int64
@@ -59,7 +59,7 @@ func NewWatcher(config Config) *Watcher {
 	w, wholeSet := &Watcher{Config: config}, !config.Seat.IsFollower()
 	w.claims = Claims{Peers: w.Peers}
 	w.touch = Touch{Peers: w.Peers, Pace: w.Pace, WholeSet: wholeSet}
-	w.proof = Proof{Peers: w.Peers, Touch: &w.touch, Recovery: w.Seat.Restart, WholeSet: wholeSet}
+	w.proof = Proof{Peers: w.Peers, Touch: &w.touch, Recovery: w.Seat.Restart, WholeSet: wholeSet, mayBeReplaced: wholeSet && w.Seat.TakesShifts}
 	// A host that stands by answers under its validator's name, and so catches up by a validator's rule.
 	if wholeSet || w.Seat.TakesShifts {
 		w.claims.Recovery = w.Seat.Restart
@@ -96,6 +96,9 @@ func (w *Watcher) Await(h *height.Height, need Need, done func(isCurrent bool)) 
 
 // OnProven takes an uptime at which, by a proof that a caller asked for, no block above the head was final.
 func (w *Watcher) OnProven(asOf time.Duration) { w.proof.extend(asOf) }
+
+// OnShift takes an uptime after which a shared signer has said that this host's shift goes on.
+func (w *Watcher) OnShift(asOf time.Duration) { w.proof.onShiftAt, w.proof.isCounted = asOf, false }
 
 // NetworkHeight is the newest block that over a third of the power claims. Any goroutine may call it.
 func (w *Watcher) NetworkHeight() uint64 { return w.networkHeight.Load() }
@@ -227,8 +230,7 @@ func (w *Watcher) Poll(h *height.Height, alarm *pace.Alarm) (ask peerset.Audienc
 	if stalled {
 		ask = append(ask, peerset.To(w.touch.Unheard(h.Due, alarm.Now)...)...)
 	}
-	lacksQuorum := w.Seat.TakesShifts && !w.claims.joined && !h.Behind
-	if stalled && w.Seat.IsFollower() && (len(w.Peers.All()) < peerset.FollowerLinks/2 || lacksQuorum) {
+	if stalled && w.Seat.IsFollower() && len(w.Peers.All()) < peerset.FollowerLinks/2 {
 		w.Dialer.Dial()
 	}
 	return ask

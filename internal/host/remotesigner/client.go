@@ -92,18 +92,18 @@ func (c *Client) AddKey(ctx context.Context) error {
 func ask[Answer any](ctx context.Context, c *Client, path string, question any) (*Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, workWithin)
 	defer cancel()
-	body, err := c.post(ctx, path, question)
+	response, err := c.post(ctx, path, question)
 	if err != nil {
 		return nil, err
 	}
-	answer := new(Answer)
+	answer, body := new(Answer), response.Body
 	if err := errors.Join(json.NewDecoder(io.LimitReader(body, maxAnswerBytes)).Decode(answer), body.Close()); err != nil {
 		return nil, fmt.Errorf("the signer at %s gave no answer: %w", c.hostPort, err)
 	}
 	return answer, nil
 }
 
-func (c *Client) post(ctx context.Context, path string, question any) (io.ReadCloser, error) {
+func (c *Client) post(ctx context.Context, path string, question any) (*http.Response, error) {
 	text, err := json.Marshal(question)
 	if err != nil {
 		return nil, err
@@ -121,7 +121,7 @@ func (c *Client) post(ctx context.Context, path string, question any) (io.ReadCl
 		return nil, fmt.Errorf("the signer at %s cannot be reached: %w", c.hostPort, err)
 	}
 	if response.StatusCode == wanted {
-		return response.Body, nil
+		return response, nil
 	}
 	// Whatever has come of the reason will do.
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, 1000))

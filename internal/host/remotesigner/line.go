@@ -87,14 +87,15 @@ func (l *Line) connect() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), answerWithin)
 	defer cancel()
-	body, err := l.client.post(ctx, ShiftsPath, l.offer)
+	response, err := l.client.post(ctx, ShiftsPath, l.offer) //nolint:bodyclose // The body is the connection, which drop closes.
 	if errors.Is(err, ErrRefused) {
 		l.dialAt = time.Now().Add(refusedFor)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.trouble = err; err == nil {
-		l.conn = signerconn.NewClient(body.(io.ReadWriteCloser))
+		l.conn = signerconn.NewClient(response.Body.(io.ReadWriteCloser))
+		l.conn.SendsReach = response.Header.Get(TakesReach) != ""
 	}
 }
 

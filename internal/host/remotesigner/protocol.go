@@ -28,6 +28,9 @@ const (
 // Upgrade names the protocol of a node's calls.
 var Upgrade = fmt.Sprint("harbor-signer/", signerconn.Version)
 
+// TakesReach is the header by which a signer that switches to Upgrade says that it can read a shift.Reach.
+const TakesReach = "Harbor-Takes-Reach"
+
 // A Claim is what a signing key is to serve.
 type Claim struct {
 	Network   chain.Hash    `json:"network"`
@@ -47,7 +50,7 @@ type Status struct {
 	You string `json:"you,omitempty"`
 	// Keys has the newest first.
 	Keys []chain.PublicKey `json:"keys"`
-	// Ledgers are those that a host has connected for since the signer started, in order of id.
+	// Ledgers are those that the signer has a record of, or that a host has connected for, in order of id.
 	Ledgers []Ledger `json:"ledgers"`
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -58,6 +59,17 @@ type sitting struct {
 	closed chan struct{}
 }
 
+// recall lists the ledgers that have a record, so that one whose hosts stay away shows as lacking them.
+func (all *ledgers) recall() {
+	recorded, err := Recorded(all.home)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		all.log.Warn("the records cannot be listed", "cause", err)
+	}
+	for _, genesis := range recorded {
+		all.byID[genesis.Ledger] = &ledger{genesis: genesis, isRetired: inquiry.Retired(all.home, genesis.Ledger), left: signed.Inspect(all.home, genesis.Ledger)}
+	}
+}
+
 // genesis returns that of a ledger, from the home or else from the provider.
 func (all *ledgers) genesis(domain chain.Domain) (*chain.Genesis, error) {
 	own, err := all.home.Genesis(chain.ProviderID)
@@ -105,6 +117,8 @@ func (all *ledgers) tryToEnter(genesis *chain.Genesis) (_ *sitting, isEntered bo
 	defer all.mu.Unlock()
 	l := cmp.Or(all.byID[genesis.Ledger], &ledger{genesis: genesis, isRetired: inquiry.Retired(all.home, genesis.Ledger)})
 	if all.byID[genesis.Ledger] = l; l.open == nil {
+		// A record that was imported came without one.
+		l.genesis = genesis
 		if l.open, err = all.open(l); err != nil {
 			return nil, false, err
 		}

@@ -113,6 +113,7 @@ func newServer(options Options, id chain.PublicKey, config *Config, keys *keyrin
 	s := &server{Options: options, id: id, keyring: keys, metrics: newMetrics()}
 	s.config.Store(config)
 	s.ledgers = &ledgers{home: s.Home, log: s.Log, keys: s.keyring, metrics: s.metrics, byID: map[chain.LedgerID]*ledger{}}
+	s.ledgers.recall()
 	s.refused = &refusals{log: s.Log, metrics: s.metrics}
 	s.metrics.registry.MustRegister(gauges{s.ledgers})
 	return s

@@ -2,6 +2,7 @@ package signerhost_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
 	"harbor/internal/host/remotesigner"
+	"harbor/internal/host/signed"
 	"harbor/internal/host/signerhost"
 	"harbor/internal/host/signingkeys"
 	"harbor/internal/ledger/ledgertest"
@@ -98,6 +100,18 @@ func beats(t *testing.T, host *remotesigner.Client, ledger chain.Domain) func() 
 		require.NoError(t, err)
 		return answer
 	}
+}
+
+func TestASignerListsARecordedLedgerThatNoHostHasConnectedFor(t *testing.T) {
+	t.Parallel()
+	v := newVault(t, func(h home.Home, key chain.PrivateKey, passphrase string) error {
+		return errors.Join(signerhost.Create(h, key, passphrase), signed.Begin(h, 1, key.Public()))
+	})
+	host := v.allow("alpha")
+	var status *remotesigner.Status
+	eventually(t, func() bool { status, _ = host.Status(t.Context()); return status != nil })
+	require.Equal(t, "quill", status.Ledger(v.quill.Ledger).Name)
+	require.Empty(t, status.Ledger(v.quill.Ledger).Hosts)
 }
 
 func TestAnUnknownHostIsRefusedEverythingAndLogged(t *testing.T) {

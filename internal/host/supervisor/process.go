@@ -48,6 +48,8 @@ type order struct {
 	LastState chain.Hash `json:"last_state,omitzero"`
 	// Signs, in the first order, means that the supervisor serves a signer. One of 0.3 does not, while it rolls its nodes to this release.
 	Signs bool `json:"signs,omitempty"`
+	// TakesReach means that it can read a shift.Reach. One of 0.4 cannot.
+	TakesReach bool `json:"takes_reach,omitempty"`
 }
 
 func (o *order) retirement() *node.Retirement {

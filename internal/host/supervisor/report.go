@@ -71,7 +71,8 @@ func (r *Report) lost() bool {
 
 // needsOperator reports whether a node has a problem that only its own operator can end.
 func (r *Report) needsOperator() bool {
-	return r.Problem != "" && !strings.HasPrefix(r.Problem, node.IncompatiblePeers) && !strings.HasPrefix(r.Problem, node.NoSigner)
+	return r.Problem != "" && !strings.HasPrefix(r.Problem, node.IncompatiblePeers) && !strings.HasPrefix(r.Problem, node.NoSigner) &&
+		!strings.HasPrefix(r.Problem, node.HungDisk)
 }
 
 // warnAfterBlocks is long enough that a restart says nothing, and a sliver of a real window.

@@ -53,7 +53,7 @@ func (s Site) serve(parent *child.Link) error {
 		config.LastState = publishedPath(s.Home, first.LastState)
 	}
 	if first.Signs {
-		if err := connectToSigner(&config, first.Config.Signer != ""); err != nil {
+		if err := connectToSigner(&config, &first); err != nil {
 			return err
 		}
 	}

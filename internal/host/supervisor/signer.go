@@ -73,12 +73,13 @@ func (l *ledger) signerService(site Site, config *Config, guard *signingkeys.Gua
 }
 
 // connectToSigner is the node's end of a signerService.
-func connectToSigner(config *node.Config, isRemote bool) error {
+func connectToSigner(config *node.Config, first *order) error {
 	conn, err := child.Service()
 	if err != nil {
 		return fmt.Errorf("the signer cannot be reached: %w", err)
 	}
-	if client := signerconn.NewClient(conn); isRemote {
+	if client := signerconn.NewClient(conn); first.Config.Signer != "" {
+		client.SendsReach = first.TakesReach
 		config.OpenSigner, config.Shared = nil, client
 	} else {
 		config.OpenSigner = func(func() bool) (node.Signer, error) { return client, nil }

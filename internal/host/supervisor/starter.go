@@ -92,7 +92,7 @@ func (s *starter) spawn(l *ledger, blocked []chain.PublicKey) (*process, error) 
 		}
 	}
 	command := child.Command{Program: program.path, Args: args, Env: withoutSecrets(validatorTuning()), TimerSlack: TimerSlack(usualNodes), Output: s.Output}
-	first := order{Config: config, Ledger: genesis.Ledger, Blocked: blocked, Signs: true, LastState: lastState}
+	first := order{Config: config, Ledger: genesis.Ledger, Blocked: blocked, Signs: true, TakesReach: true, LastState: lastState}
 	if record := l.retired.Load(); record != nil {
 		record.tell(&first)
 	}

@@ -141,10 +141,13 @@ func (l *signerLine) beat() {
 	if w.after(shift.BeatEvery+w.upTo(time.Millisecond), l.beat); p.isAwake() {
 		p.call(func() {
 			before := l.unanswered
-			if answer := must(l.Call(&shift.Call{Shift: p.shift, Beat: new(p.engine.Beat(p.publicKeys()))})); l.unanswered == before && answer.Shift != p.shift {
+			beat, reach, confirm := p.engine.Beat(p.publicKeys())
+			if answer := must(l.Call(&shift.Call{Shift: p.shift, Beat: &beat, Reach: reach})); l.unanswered == before && answer.Shift != p.shift {
 				p.engine.EndShift()
 			} else if p.shift != 0 && l.place == nil && w.now >= l.givesUpAt {
 				p.engine.EndShift()
+			} else if p.shift != 0 && answer.Shift == p.shift {
+				confirm()
 			}
 		})
 	}
@@ -208,7 +211,7 @@ func (p *process) onLinked(far *process) {
 	if !far.standsBy() {
 		keys = far.publicKeys()
 	}
-	if p.shift == 0 || len(keys) == 0 || (shift.Session{Line: p.line, Number: p.shift}).Confirm() == nil {
+	if p.shift == 0 || (shift.Session{Line: p.line, Number: p.shift}).Confirm() == nil {
 		p.engine.Linked(far.id, keys)
 	} else {
 		p.world.reach("link left silent by a host that may have been replaced")

@@ -42,15 +42,45 @@ func listen(address string) (*net.TCPListener, error) {
 	return listener.(*net.TCPListener), nil
 }
 
-func (m *Mesh) acceptAll() {
+// ListenFor lets a mesh that does not listen be dialled for a while. Links outlast that.
+func (m *Mesh) ListenFor(address string, span time.Duration) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() != nil {
+		return errClosed
+	}
+	listener, err := listen(address)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, span)
+	m.workers.Go(func() { m.acceptAll(ctx, listener) })
+	m.workers.Go(func() {
+		defer cancel()
+		<-ctx.Done()
+		_ = listener.Close() // Nothing else closes it.
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		// A name that has led to this process may now lead to another.
+		for _, t := range m.targets {
+			if t.reached == m.self.id {
+				t.reached = ID{}
+			}
+		}
+		m.dialMissing()
+	})
+	return nil
+}
+
+func (m *Mesh) acceptAll(ctx context.Context, listener *net.TCPListener) {
 	room := budget.FileShare(maxArrivals)
-	for m.ctx.Err() == nil {
-		conn, err := m.listener.AcceptTCP()
+	for ctx.Err() == nil {
+		conn, err := listener.AcceptTCP()
 		if err == nil {
 			m.arrive(conn, room)
-		} else if m.ctx.Err() == nil {
+		} else if ctx.Err() == nil {
 			m.log.report("peer not accepted", fmt.Errorf("%w: %w", errAccept, err))
-			pause(m.ctx, acceptPause, nil)
+			pause(ctx, acceptPause, nil)
 		}
 	}
 }

@@ -126,7 +126,7 @@ func start(config Config, timing timing) (*Mesh, error) {
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	if m.listener != nil {
-		m.workers.Go(m.acceptAll)
+		m.workers.Go(func() { m.acceptAll(m.ctx, m.listener) })
 	}
 	m.workers.Go(m.sweepAll)
 	return m, nil

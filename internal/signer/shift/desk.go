@@ -52,7 +52,7 @@ func (p *Place) Leave() {
 func (p *Place) Call(call *Call) (_ *Answer, err error) {
 	d := p.desk
 	if call.Beat != nil {
-		return p.beat(*call.Beat), nil
+		return p.beat(*call.Beat, call.Reach), nil
 	}
 	d.requests.RLock()
 	defer d.requests.RUnlock()
@@ -65,9 +65,10 @@ func (p *Place) Call(call *Call) (_ *Answer, err error) {
 	return answer, err
 }
 
-func (p *Place) beat(beat Beat) *Answer {
+func (p *Place) beat(beat Beat, reach Reach) *Answer {
 	d := p.desk
 	d.mu.Lock()
+	p.host.reach = reach
 	reason := d.Roster.Beat(p.host, beat)
 	answer := &Answer{Shift: p.host.Shift, Keys: d.Keys}
 	if holder := d.Roster.holder; holder != nil && holder != p.host {

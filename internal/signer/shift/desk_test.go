@@ -19,7 +19,7 @@ func (f signerFunc) Do(request *signer.Request) (*signer.Reply, error) { return 
 // takeShift beats until the place is on shift.
 func takeShift(p *Place) Session {
 	for {
-		if answer := p.beat(Beat{InTouch: true}); answer.Shift != 0 {
+		if answer := p.beat(Beat{InTouch: true}, Reach{}); answer.Shift != 0 {
 			return Session{Line: p, Number: answer.Shift}
 		}
 	}
@@ -34,7 +34,7 @@ func TestOnlyThePresentShiftIsServed(t *testing.T) {
 	a, b := desk.Join("a", false), desk.Join("b", true)
 	first := takeShift(a)
 	require.NoError(t, first.Confirm())
-	require.Equal(t, "a", b.beat(Beat{}).Other)
+	require.Equal(t, "a", b.beat(Beat{}, Reach{}).Other)
 	second := takeShift(b)
 	third := takeShift(a)
 

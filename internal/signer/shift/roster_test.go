@@ -166,3 +166,31 @@ func TestAPrimaryGetsItsShiftBackWhereSeveralBlocksComeBetweenTwoBeats(t *testin
 	require.Empty(t, p.run(1000, behindBy(20), behindBy(0)))
 	require.Equal(t, []string{"the primary is back"}, p.run(1000, behindBy(3), behindBy(0)))
 }
+
+// waitAfterCrash returns how many beats a primary that has crashed on shift waits to get it back.
+func (p *pair) waitAfterCrash() (beats int) {
+	p.Leave(p.primary)
+	p.run(1, silent, p.level)
+	for p.primary = p.Join("a", false); p.primary.Shift == 0; beats++ {
+		p.run(1, p.level, p.level)
+	}
+	return beats
+}
+
+func TestAPrimaryThatKeepsCrashingWaitsTwiceAsLongUntilItHasWorkedSteadily(t *testing.T) {
+	p := newPair(t)
+	for crashes := range 8 {
+		require.Equal(t, settling<<min(crashes, mostDoublings)+1, p.waitAfterCrash())
+	}
+	p.run(settling<<mostDoublings, p.level, p.level)
+	require.Equal(t, settling+1, p.waitAfterCrash())
+}
+
+func TestHostsThatReachNobodyTakeEverLongerTurnsOnALedgerThatStandsStill(t *testing.T) {
+	p := newPair(t)
+	stranded := steady(*p.lonely())
+	for turn := range 4 {
+		require.Empty(t, p.run(settling<<turn-patience, stranded, stranded))
+		require.Len(t, p.run(patience+2, stranded, stranded), 1)
+	}
+}

@@ -2,17 +2,19 @@
 // acts as the validator. The others follow the ledger without a key.
 //
 // Each host's node sends the signer a Beat five times a second. From those a Roster decides whose shift it is. That is
-// only a matter of keeping the validator at work. However wrong the choice is, three rules keep it safe, with no clock:
+// only a matter of keeping the validator at work. However wrong the choice is, four rules keep it safe, with no clock:
 //
 //	H1  All hosts share the signer's one record, so no two of them can sign conflicting votes.
 //	H2  A shift begins as a restart does, with new links and a new Recall, after the last shift's requests have ended.
 //	    So rules R1 and R2 keep the new host from every position at which the old one could still be voting.
 //	H3  A node speaks on a new link only once the signer has confirmed, after that link began, that its shift goes on.
 //	    So a host that has been replaced never tells a restarting peer an old position as the validator's.
+//	H4  A node vouches that the ledger has not gone on, to itself or by an echo, only as of a beat that the signer has confirmed.
 package shift
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"harbor/chain"
@@ -33,12 +35,23 @@ type Beat struct {
 	// InTouch means that the node has caught up, and hears enough validators to know it.
 	InTouch bool `json:"in_touch"`
 	Signing bool `json:"signing"`
-	// Lonely means that no other validator has spoken to it for a second, though it has asked. Any new block has then
-	// come from another of the validator's hosts, and does not show that its votes would get out.
+	// Lonely means that its votes would reach nobody: its disk hangs, its clock breaks voting, or no other validator has
+	// spoken to it for a second, though it has asked. A new block may still come, from another of the validator's hosts.
 	Lonely bool `json:"-"`
 	// AtWork means that the node has taken up a shift.
 	AtWork bool `json:"-"`
 }
+
+// A Reach is whom a host could vote with, on a ledger whose block is overdue. While blocks come it is zero.
+type Reach struct {
+	// Power is that of its own validator and of those who answer it, or Quorum if that is enough.
+	Power uint64
+	// Age is how many beats ago the quietest of them spoke.
+	Age uint32
+}
+
+// Quorum is the most that a host can need to reach.
+const Quorum = math.MaxUint64
 
 // A Call goes from a node to a shared signer. One with neither a Beat nor a Request only asks for Answer.Shift.
 type Call struct {
@@ -46,6 +59,8 @@ type Call struct {
 	Shift   Number
 	Beat    *Beat
 	Request *signer.Request
+	// Reach goes with a Beat.
+	Reach Reach `codec:"added"`
 }
 
 // An Answer comes back.

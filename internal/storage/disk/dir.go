@@ -21,6 +21,7 @@ const lockName = "lock"
 type Dir struct {
 	path string
 	lock *flock.Flock
+	busy busyCalls
 }
 
 // OpenDir opens a folder, and makes it if it is absent.
@@ -81,7 +82,7 @@ func (d *Dir) Open(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return file{opened}, nil
+	return watchedFile{file{opened}, &d.busy}, nil
 }
 
 // List returns the names of the files in order, without the lock and without folders.
