@@ -1,9 +1,6 @@
 package app
 
-import (
-	"harbor/chain"
-	"harbor/internal/sandbox/guest"
-)
+import "harbor/chain"
 
 // A stopwatch adds up how long a ban on the ledger's own currency has held. That of a freeze is read on a clock
 // which leaves out pauses, so no time counts twice.
@@ -48,9 +45,9 @@ func timeBan(bank *Context, account chain.Address, isBanned bool) {
 
 // Standstill reports whether an account is frozen in the ledger's own currency, and for how long freezes and pauses have
 // kept it from paying in all. An application that sets a deadline for a payment should leave that time out, or the issuer
-// can make anyone miss it. It knows nothing before version 6 of Harbor's rules, or in a module.
+// can make anyone miss it. It knows nothing before version 6 of Harbor's rules.
 func Standstill(v *View, account chain.Address) (isFrozen bool, total chain.Duration) {
-	if guest.IsInside || v.Rules < chain.GuardedRules || !everBanned.Get(v.bank()) {
+	if v.Rules < chain.GuardedRules || !everBanned.Get(v.bank()) {
 		return false, 0
 	}
 	paused, now := pausedFor(v.bank())

@@ -143,9 +143,15 @@ func (s *Settings) CheckSlack(before *Settings) error {
 		return err
 	}
 	// Links and relays take their time after an outage, however short the blocks are.
-	if least := s.ShortestRetireAfter() + Minute; s.RetireAfter < least && s.RetireAfter != before.RetireAfter {
+	if least := s.ShortestRetireAfter() + Minute; s.RetireAfter < least && (s.RetireAfter != before.RetireAfter || s.ShortestRetireAfter() > before.ShortestRetireAfter()) {
 		return fmt.Errorf("setting retire_after must be at least %v, or consumers have no time to resume after an outage of the provider", least)
 	}
+	return s.CheckTrustFor(before)
+}
+
+// CheckTrustFor refuses a change after which nodes would stop at the least delay. From GuardedRules on, a block runs it
+// when a motion passes, since two motions that are each sound can pass together.
+func (s *Settings) CheckTrustFor(before *Settings) error {
 	if least := max(5*s.BlockInterval, min(s.UnbondingPeriod/20, Hour)); s.TrustFor() < least && (*before == Settings{} || s.TrustFor() < before.TrustFor() || s.BlockInterval > before.BlockInterval) {
 		return fmt.Errorf("with these settings a node must stop if it falls %v behind, and that must be at least %v; "+
 			"shorten trust_period, or lengthen unbonding_period", s.TrustFor(), least)

@@ -41,4 +41,8 @@ func TestCommandsRefuseSettingsThatLeaveNoTimeToRecover(t *testing.T) {
 			}
 		}
 	}
+	before.RetireAfter = 71 * Second
+	slower := before
+	slower.BlockInterval = 7 * Second
+	require.ErrorContains(t, slower.CheckSlack(&before), "no time to resume")
 }

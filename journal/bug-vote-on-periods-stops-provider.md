@@ -12,4 +12,4 @@
 
 **Cost.** A new threshold, which replaces none: nothing bounded this period.
 
-**Limit.** Over two thirds of the power can still pass such a vote with programs of their own.
+**A wrong guess.** A check in the commands seemed enough. [Two motions at once](bug-two-motions-stop-provider.md) got round it.

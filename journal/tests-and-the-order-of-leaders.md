@@ -28,3 +28,8 @@ Any test that names a seed for its scene has that weakness at each new version o
 | `TestNoFaultMakesEveryoneTalkToEveryone`, with cuts | [105 messages in a second](bug-cut-makes-many-talk.md), where 100 are allowed | 3 |
 
 All three keep their seeds and bounds, and are expected to fail. No fix has been tried.
+
+## An independent check
+
+Another tester (a model) read the first seven changes. It found that the two expected failures would hide a regression of any size, so each now also demands its bound on at least one network, as it did before.
+It judged the backlog's new bound slightly weaker where a block takes over half of the backlog. It doubted that the bystander's test proves anything with an order in which the bystander collects skips. Both stand.

@@ -55,3 +55,7 @@ func TestInterestWaitsInThePoolWhileTheTreasuryIsFrozen(t *testing.T) {
 	l.Must("alice", lending.Repay.With(sum(1000)), lending.Withdraw.With(sum(1000)))
 	require.EqualValues(t, 41, l.Balance("treasury"))
 }
+
+func TestThePoolCannotBeFrozenSinceNobodyCouldRepay(t *testing.T) {
+	newIssuedLoan(t).MustFail(app.ErrNotAllowed, "bob", app.Freeze.With(app.Freezing{Account: lending.Pool, Frozen: true}))
+}

@@ -36,6 +36,7 @@ func TestAValidatorCatchesUpOnALinkWithLittleToSpare(t *testing.T) {
 	for order := range uint64(leaderOrders) {
 		behind = append(behind, withoutSnapshots(t, 4, order).behindAfterCatchingUp())
 	}
+	require.LessOrEqual(t, slices.Min(behind), uint64(2), "it holds with no order of leaders")
 	knownbug.Expect(t, "thin-link-depends-on-leaders", func(t require.TestingT) { require.LessOrEqual(t, slices.Max(behind), uint64(2), behind) })
 }
 
@@ -133,6 +134,7 @@ func TestAValidatorStaysLevelOnALinkThatItsPeersShare(t *testing.T) {
 		most, _ := withoutSnapshots(t, 4, order).onSharedLink(200, 150, 30*time.Second)
 		behind = append(behind, most)
 	}
+	require.LessOrEqual(t, slices.Min(behind), uint64(3), "it holds with no order of leaders")
 	knownbug.Expect(t, "thin-link-depends-on-leaders", func(t require.TestingT) { require.LessOrEqual(t, slices.Max(behind), uint64(3), behind) })
 }
 

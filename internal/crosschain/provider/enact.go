@@ -102,6 +102,9 @@ func prepareSettings(c *app.Context, m Motion) (func(*news), error) {
 	if err == nil && c.Rules >= chain.StrictRules {
 		err = after.CheckMargins(before)
 	}
+	if err == nil && c.Rules >= chain.GuardedRules {
+		err = after.CheckTrustFor(before)
+	}
 	if err != nil {
 		return nil, app.ErrInvalid.Because("%v", err)
 	}

@@ -65,3 +65,16 @@ func TestAFeeIsVoidIfAQuorumCanNoLongerPayItAtItsHeight(t *testing.T) {
 	require.Len(t, w.events(provider.EventVoid), 1)
 	require.Zero(t, w.overview().Terms.Fee)
 }
+
+func TestTwoMotionsCannotTogetherLeaveNodesNoTimeToBeAway(t *testing.T) {
+	for rules, passes := range map[uint32]bool{chain.ProvenRules: true, chain.GuardedRules: false} {
+		w := foundWorld(t, func(c *ledgertest.Config) { c.Rules = rules })
+		for _, change := range []provider.SettingChange{{Name: "trust_period", Value: "100s"}, {Name: "maturity_period", Value: "1s"}} {
+			w.SendFromEach(func(validator string) chain.Operation {
+				return provider.Vote.With(provider.Ballot{Validator: validator, Motion: provider.Motion{Settings: []provider.SettingChange{change}}})
+			})
+		}
+		w.Run(3 * chain.Second)
+		require.Equal(t, passes, w.Provider.Head().Settings.TrustFor() == chain.Second)
+	}
+}

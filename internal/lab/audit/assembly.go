@@ -83,7 +83,8 @@ func (a *assembly) amended(motion provider.Motion, rules uint32) *chain.Settings
 			return a.settings
 		}
 	}
-	if settings.Check() != nil || rules >= chain.StrictRules && settings.CheckMargins(a.settings) != nil {
+	if settings.Check() != nil || rules >= chain.StrictRules && settings.CheckMargins(a.settings) != nil ||
+		rules >= chain.GuardedRules && settings.CheckTrustFor(a.settings) != nil {
 		return a.settings
 	}
 	return &settings
