@@ -3,6 +3,9 @@ import { test } from "node:test";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import {
+  connect,
+  GetBlocksRequestSchema,
+  GetBlocksResponseSchema,
   GetHeaderRequestSchema,
   GetHeaderResponseSchema,
   GetStandingRequestSchema,
@@ -12,10 +15,11 @@ import {
 } from "../src/api.js";
 import { type Certificate, commitDigest, type Header, hashHeader, type SignedHeader } from "../src/chain/header.js";
 import { Key } from "../src/chain/key.js";
+import { ResultTree } from "../src/chain/result.js";
 import { ValidatorSet } from "../src/chain/set.js";
 import { Client } from "../src/client.js";
 import { advance, type Checkpoint, OldSetError, verifySet } from "../src/light/checkpoint.js";
-import { Nodes } from "../src/nodes/nodes.js";
+import { type Attempt, Nodes } from "../src/nodes/nodes.js";
 import { Provider } from "../src/standing/provider.js";
 import { History } from "../src/verify/history.js";
 import { Trust } from "../src/verify/trust.js";
@@ -242,4 +246,35 @@ test("a stored profile keeps the currencies that harbor has learned", () => {
   const ledgers = { quill: { id: 4, slot: 1, height: 7, time, currency: 1, application: "payments" } };
   const { profile } = new Client({ network, checkpoint: checkpointAt(0), trust_for: "0s", providers: [], ledgers });
   assert.deepEqual(profile.ledgers?.quill, ledgers.quill);
+});
+
+test("a page of blocks grows to 128 and costs one certificate, whose header proves the rest", async (t) => {
+  const results = [Uint8Array.of(7)];
+  const messageOf = async (signed: SignedHeader) => {
+    const encoded = await answerOf(signed, "", new Uint8Array()).arrayBuffer();
+    const { block } = fromBinary(GetHeaderResponseSchema, new Uint8Array(encoded));
+    return { block, results };
+  };
+  const fields = { ledger_id: 0, results: new ResultTree(results).root };
+  const chain: Awaited<ReturnType<typeof messageOf>>[] = [];
+  for (let height = 1, parent = zeros; height <= 128; height++) {
+    const signed = certify(0, { ...fields, height, parent });
+    chain.push(await messageOf(signed));
+    parent = signed.certificate.block;
+  }
+  const service = connect("http://node.invalid", async (_, init) => {
+    const blocks = chain.slice(0, fromBinary(GetBlocksRequestSchema, init?.body as Uint8Array).count);
+    return answer(toBinary(GetBlocksResponseSchema, create(GetBlocksResponseSchema, { blocks })));
+  });
+  const history = new History({ network, ledger_id: 0 }, new Trust(checkpointAt(0), 0, new Nodes("provider", [], {})));
+  const checks = t.mock.method(history.trust, "verify").mock;
+  const read = async () => (await history.blocks({ service, options: {} } as Attempt, 1, {})).length;
+  // No page counts as slow.
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(performance, "now", () => 0);
+  assert.deepEqual([await read(), await read(), await read(), await read()], [16, 32, 64, 128]);
+  assert.equal(checks.callCount(), 4);
+
+  chain[0] = await messageOf(certify(0, { ...fields, height: 1, leader: "v1" }));
+  await assert.rejects(read(), /false header 1$/);
 });

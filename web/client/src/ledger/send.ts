@@ -18,7 +18,7 @@ import { makeReceipt, type Receipt, withMemo } from "../light/receipt.js";
 import { type Attempt, backOff, checkServes, type Nodes } from "../nodes/nodes.js";
 import { briefly, untilAborted } from "../nodes/waiting.js";
 import { watch } from "../nodes/watch.js";
-import type { History, Source } from "../verify/history.js";
+import type { Block, History, Source } from "../verify/history.js";
 import { provenResultOf } from "../verify/messages.js";
 import type { LastChance } from "./kept.js";
 
@@ -273,23 +273,29 @@ export class Dispatch {
   async #searchFrom(first: number, id: string, signal?: AbortSignal, last?: number): Promise<Finding> {
     for (let height = first; height <= (last ?? height); ) {
       const from = height;
-      const { blocks, attempt } = await this.nodes.askOnce(async (attempt) => {
+      const { blocks, finding, attempt } = await this.nodes.askOnce(async (attempt) => {
         const blocks = await this.history.blocks(attempt, from, { last });
-        if (blocks.length > 0) return { blocks, attempt };
+        if (blocks.length > 0) return { blocks, finding: await this.#findIn(blocks, id, attempt), attempt };
         throw new Error("it has no block that is later than the expiry");
       }, signal);
       if (this.history.stopsShort(blocks)) this.nodes.moveOn(attempt);
-      for (const block of blocks) {
-        if (parseTime(block.header.time) > expiryOf(id)) return "expired";
-        // A result starts with its transaction's id.
-        const index = block.results.findIndex((result) => bytesToHex(result.subarray(0, 32)) === id);
-        const found = block.results[index];
-        if (found)
-          return makeReceipt(this.ledger, block, { ...decodeResult(found), index, proof: block.tree.prove(index) });
-      }
+      if (finding) return finding;
       height += blocks.length;
     }
     return "not up to the last";
+  }
+
+  async #findIn(blocks: readonly Block[], id: string, attempt: Attempt): Promise<Finding | undefined> {
+    for (const block of blocks) {
+      if (parseTime(block.header.time) > expiryOf(id)) return "expired";
+      // A result starts with its transaction's id.
+      const index = block.results.findIndex((result) => bytesToHex(result.subarray(0, 32)) === id);
+      const found = block.results[index];
+      if (!found) continue;
+      const signed = await this.history.believe(attempt, block.unchecked);
+      return makeReceipt(this.ledger, signed, { ...decodeResult(found), index, proof: block.tree.prove(index) });
+    }
+    return undefined;
   }
 }
 

@@ -1,18 +1,22 @@
 import { Code, ConnectError } from "@connectrpc/connect";
-import type { Domain, SignedHeader } from "../chain/header.js";
+import { type Domain, type Header, hashHeader, type SignedHeader } from "../chain/header.js";
 import { ResultTree } from "../chain/result.js";
 import { isOldMs, parseTime } from "../chain/time.js";
 import type { CertifiedHeader, Genesis } from "../gen/harbor/v1/chain_pb.js";
 import { type Attempt, callTimeoutMs, type Nodes, waitMs } from "../nodes/nodes.js";
-import { hashGenesis, required } from "./messages.js";
+import { hashGenesis, headerOf, required } from "./messages.js";
 import { ProvenState } from "./state.js";
 import type { Guarantor, Trust } from "./trust.js";
 
-// A certificate of 150 signatures is slow to check in JavaScript, so a page is kept short.
-const pageBlocks = 16;
+const pageBlocks = 128;
+/** A node also ends a page by its bytes, so one of this length is no sign that it holds blocks back. */
+const fairPageBlocks = 16;
 
 /** A verified header with all of its results: one for each transaction, and last the block's own. */
-export interface Block extends SignedHeader {
+export interface Block {
+  header: Header;
+  /** The header with the certificate that the node sent. `believe` must check that before it goes into a receipt. */
+  unchecked: CertifiedHeader;
   results: readonly Uint8Array[];
   tree: ResultTree;
 }
@@ -40,7 +44,7 @@ export class History {
   #seen: Seen;
   #end = Number.POSITIVE_INFINITY;
   /** How many blocks to ask for. */
-  #count = pageBlocks;
+  #count = fairPageBlocks;
 
   constructor(
     readonly domain: Domain,
@@ -135,18 +139,24 @@ export class History {
     return height;
   }
 
-  /** Returns some blocks in order from a height on, or none if that height is not final yet. It reads none past `last`. */
+  /**
+   * Returns some blocks in order from a height on, or none if that height is not final yet. It reads none past `last`.
+   * A certificate is slow to check in JavaScript, so only the last is, and each header proves the one before it.
+   */
   async blocks(attempt: Attempt, from: number, { wait = false, last = Number.POSITIVE_INFINITY }): Promise<Block[]> {
-    const page = await this.#fetchPage(attempt, from, wait);
+    const page = (await this.#fetchPage(attempt, from, wait)).slice(0, Math.max(last - from + 1, 0));
+    if (page.length === 0) return [];
+    let hash = (await this.believe(attempt, page.at(-1)?.block)).certificate.block;
     const blocks: Block[] = [];
-    for (const { block, results } of page.slice(0, Math.max(last - from + 1, 0))) {
-      const signed = await this.believe(attempt, block);
-      const { height, tx_count, results: root } = signed.header;
-      const tree = new ResultTree(results);
-      if (height !== from + blocks.length || results.length !== tx_count + 1 || tree.root !== root) {
-        throw new Error(`it sent false results for block ${from + blocks.length}`);
+    for (const [offset, { block, results }] of [...page.entries()].reverse()) {
+      const unchecked = required(block, "block");
+      const [header, tree, height] = [headerOf(unchecked), new ResultTree(results), from + offset];
+      if (hashHeader(header) !== hash) throw new Error(`it sent a false header ${height}`);
+      if (header.height !== height || results.length !== header.tx_count + 1 || tree.root !== header.results) {
+        throw new Error(`it sent false results for block ${height}`);
       }
-      blocks.push({ ...signed, results, tree });
+      blocks.unshift({ header, results, tree, unchecked });
+      hash = header.parent;
     }
     return blocks;
   }
@@ -154,7 +164,7 @@ export class History {
   /** Reports whether another node might have given more. One that hands out true blocks one by one never fails. */
   stopsShort(page: readonly Block[]): boolean {
     const end = page.at(-1)?.header;
-    return !end || (page.length < pageBlocks && (end.height < this.highest || isOldMs(parseTime(end.time))));
+    return !end || (page.length < fairPageBlocks && (end.height < this.highest || isOldMs(parseTime(end.time))));
   }
 
   /**

@@ -3,7 +3,7 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { Writer } from "../chain/codec.js";
 import { hashOf } from "../chain/hash.js";
-import type { SignedHeader } from "../chain/header.js";
+import type { Header, SignedHeader } from "../chain/header.js";
 import type { ProvenResult } from "../chain/result.js";
 import { ValidatorSet } from "../chain/set.js";
 import { formatTime } from "../chain/time.js";
@@ -21,30 +21,36 @@ function splitHex(bytes: Uint8Array, size: number): string[] {
   );
 }
 
-/** Converts a certified header, which claims to be signed by `signers`. */
-export function signedHeaderOf(message: api.CertifiedHeader, signers: ValidatorSet): SignedHeader {
-  const [h, c] = [required(message.header, "header"), required(message.certificate, "certificate")];
+/** Converts a certified header without its certificate. */
+export function headerOf(message: api.CertifiedHeader): Header {
+  const h = required(message.header, "header");
   const log = required(h.log, "log");
   return {
-    header: {
-      version: h.version,
-      network: h.network,
-      ledger_id: h.ledgerId,
-      height: Number(h.height),
-      time: formatTime(h.timeMs),
-      parent: h.parent,
-      leader: h.leader,
-      body: h.body,
-      tx_count: h.txCount,
-      results: h.results,
-      state: h.state,
-      signers: h.signers,
-      provider_height: Number(h.providerHeight),
-      next_signers: h.nextSigners,
-      next_provider_height: Number(h.nextProviderHeight),
-      matured_through: Number(h.maturedThrough),
-      log: { length: Number(log.length), hash: log.hash },
-    },
+    version: h.version,
+    network: h.network,
+    ledger_id: h.ledgerId,
+    height: Number(h.height),
+    time: formatTime(h.timeMs),
+    parent: h.parent,
+    leader: h.leader,
+    body: h.body,
+    tx_count: h.txCount,
+    results: h.results,
+    state: h.state,
+    signers: h.signers,
+    provider_height: Number(h.providerHeight),
+    next_signers: h.nextSigners,
+    next_provider_height: Number(h.nextProviderHeight),
+    matured_through: Number(h.maturedThrough),
+    log: { length: Number(log.length), hash: log.hash },
+  };
+}
+
+/** Converts a certified header, which claims to be signed by `signers`. */
+export function signedHeaderOf(message: api.CertifiedHeader, signers: ValidatorSet): SignedHeader {
+  const [header, c] = [headerOf(message), required(message.certificate, "certificate")];
+  return {
+    header,
     certificate: {
       kind: "commit",
       height: Number(c.height),
