@@ -62,7 +62,14 @@ func (p *Proposer) plan(h *height.Height, t ahead.Target, now time.Duration) (m 
 	if t.IsNextTurn {
 		due = max(h.OnGrid, now-p.Pace.Period()/2) + p.Pace.Period()
 	}
-	m = p.moment(h, t, max(due, quickAt))
+	// Voters know nothing of this leader's gap, and skip it one patience after the full block is due.
+	latest := due + p.Pace.LedgersPatience()/2
+	fullAt := max(due, quickAt)
+	// Their wait for a block begins only once its parent is final.
+	if undecided == 0 {
+		fullAt = min(fullAt, latest)
+	}
+	m = p.moment(h, t, fullAt)
 	isLight := p.isLight(t, m)
 	if isLight && t.Place > 0 {
 		// An opening of its own would shut out the last quick block.
@@ -71,7 +78,9 @@ func (p *Proposer) plan(h *height.Height, t ahead.Target, now time.Duration) (m 
 	if !isLight {
 		return m, p.halfway(h, t, false, now)
 	}
-	if !p.mayBeQuick(h, t) || max(quickAt, now) >= m.Due || undecided > 0 && p.isStuck(h, now) {
+	cutAt := max(quickAt, now)
+	leavesGap := cutAt < m.Due && cutAt+p.Pace.Gap() <= max(m.Due, latest)
+	if !p.mayBeQuick(h, t) || !leavesGap || undecided > 0 && p.isStuck(h, now) {
 		return m, pace.Never
 	}
 	return m, quickAt
