@@ -131,10 +131,12 @@ func (c *Claims) isLevel(v View) bool {
 }
 
 // isLevelWithMost is for a node that meets too few validators for a quorum, and goes by most of those that it does.
+// It trails them by a round trip, which may be several quick blocks. So it must only reach where they were when they
+// first spoke, and be within a turn of where they are now.
 func (c *Claims) isLevelWithMost() bool {
 	level, ahead := 0, 0
 	for _, p := range c.Peers.All() {
-		if p.Claimed > c.height {
+		if p.Claimed > c.height && (p.Greeting.Height > c.height || p.Claimed-c.height >= c.perTurn) {
 			ahead++
 		} else if p.Intact && p.Seat >= 0 {
 			level++

@@ -43,6 +43,9 @@ type Touch struct {
 	lost            bool
 	// isGainsaid means that the last young block did not end that loss, since a validator claims to be far ahead.
 	isGainsaid bool
+	// goal is the highest claim that validators had made at goalAt, during that loss.
+	goal   uint64
+	goalAt time.Duration
 	// lostAt is when the node last lost touch.
 	lostAt time.Duration
 	// collectors were sent this node's skip, and should have acknowledged it by checkAt.
@@ -82,8 +85,7 @@ const (
 // when the next certificate is overdue.
 func (t *Touch) Progress(height uint64, headAge, overdueAt, now time.Duration) {
 	t.noticeFreeze(now)
-	isAhead := func(p *peerset.Peer) bool { return p.Seat >= 0 && Trails(height, p.Claimed) }
-	if t.lost && (headAge > youngHead || slices.ContainsFunc(t.Peers.All(), isAhead)) {
+	if t.lost && (headAge > youngHead || !t.keepsPace(height, now)) {
 		t.isGainsaid = headAge <= youngHead
 		return
 	}
@@ -91,6 +93,25 @@ func (t *Touch) Progress(height uint64, headAge, overdueAt, now time.Duration) {
 		Peers: t.Peers, Pace: t.Pace, WholeSet: t.WholeSet, lostAt: t.lostAt,
 		heardFrom: overdueAt - t.Pace.Patience(), askAt: overdueAt,
 	}
+}
+
+// keepsPace reports whether no validator claims to be far ahead. A distant node always trails by many quick blocks, but on
+// an idle ledger as many would be a long time. So it must have just reached an earlier claim, and is excused only the
+// blocks that can have been made since.
+func (t *Touch) keepsPace(height uint64, now time.Duration) bool {
+	var claimed uint64
+	for _, p := range t.Peers.All() {
+		if p.Seat >= 0 {
+			claimed = max(claimed, p.Claimed)
+		}
+	}
+	if t.goal == 0 || now > t.goalAt+pace.AnswerWait {
+		t.goal, t.goalAt = claimed, now
+	}
+	if gap := t.Pace.Gap(); gap > 0 && height >= t.goal {
+		height = max(height, t.goal+uint64((now-t.goalAt)/gap))
+	}
+	return !Trails(height, claimed)
 }
 
 // noticeFreeze begins a new inquiry if the node has not run for a while.
