@@ -34,15 +34,15 @@ func (n *Notice) BlockGap() (gap Duration, carried bool) {
 	return Duration(n.Terms.Fee), true
 }
 
-// mostGapsPerTurn bounds the blocks of a turn, whatever the interval.
-const mostGapsPerTurn = 50
+// MostGapsPerTurn bounds the blocks of a turn, whatever the interval.
+const MostGapsPerTurn = 50
 
 // GapWithin returns the gap that a ledger with that term keeps at a block interval, or 0 if no quick block fits.
 func GapWithin(interval, gap Duration) Duration {
 	if gap == 0 || 2*gap > interval {
 		return 0
 	}
-	return max(gap, (interval+mostGapsPerTurn-1)/mostGapsPerTurn)
+	return max(gap, (interval+MostGapsPerTurn-1)/MostGapsPerTurn)
 }
 
 // MostQuickBlocks returns how many a turn may have. That is twice as many as fit, since a turn may run late.

@@ -53,7 +53,7 @@ func (e *Engine) step(h *height.Height, alarm *pace.Alarm) bool {
 		return true
 	}
 	e.seat.LookForTwin(h)
-	if e.judge(h) || e.finalize(h) || e.resolve(h, alarm) || e.replayEarly() || e.voter.Vote(h, alarm) {
+	if e.judge(h) || e.finalize(h, alarm) || e.resolve(h, alarm) || e.replayEarly() || e.voter.Vote(h, alarm) {
 		return true
 	}
 	if e.standing.TakesDeliveries(h) {

@@ -120,7 +120,7 @@ func (r *Register) AwaitTheLate(h *height.Height) {
 	reach := 2 * (h.Parent.Settings.BlockInterval.Std() + pace.LongAttendanceWait)
 	// The state knows of blocks that it missed before its start.
 	late.arrears = max(late.arrears, min(h.Parent.Rota.LeftOutOf(own, h.Turn-1), enough))
-	if late.arrears < enough || !isLongAbsent(h.Parent, own) || r.AgreedTime().Since(h.Parent.Time).Std() > reach || !r.Seat.Holds(h) || !r.Seat.MaySign(h) {
+	if late.arrears < enough || !isLongAbsent(h.Parent, own) || r.AgreedTime().Since(h.Parent.Time).Std() > reach || !r.Seat.IsSeated(h) || !r.Seat.MaySign(h) {
 		return
 	}
 	if late.requests++; late.requests == 1 {

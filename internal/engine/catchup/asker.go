@@ -64,6 +64,8 @@ type asker struct {
 	turn                  int
 	repeats               uint64
 	probeAt               time.Duration
+	// quickBlocks is how many blocks a busy turn has besides its full one, by the terms at the head.
+	quickBlocks int
 	// head is the height of the node's head.
 	head      uint64
 	now, wake time.Duration
@@ -312,9 +314,15 @@ func (a *asker) put(r request, s *source) *question {
 
 // hasRoom keeps the answers that a source owes well under the backlog at which it ignores requests.
 func (a *asker) hasRoom(s *source, r request, counts func(*question) bool) bool {
-	open := a.count(s, counts)
-	return open < perSource && open*a.laneOf(s).answerBytes[r.kind()] <= MaxBacklog/2
+	open, most := a.count(s, counts), perSource
+	if s.takesRuns && r.block != (wire.WantBlock{}) {
+		most = a.blocksIn(perSource)
+	}
+	return open < most && open*a.laneOf(s).answerBytes[r.kind()] <= MaxBacklog/2
 }
+
+// blocksIn returns how many blocks so many busy turns have.
+func (a *asker) blocksIn(turns int) int { return turns * (1 + a.quickBlocks) }
 
 // largestAnswer is the size of the largest answer that waits to be used.
 func (a *asker) largestAnswer() (bytes int) {

@@ -11,7 +11,7 @@ import (
 	"harbor/internal/storage/blockstore"
 )
 
-// backfillWindow is small, since old blocks must not crowd out new ones.
+// backfillWindow is small, since old blocks must not crowd out new ones. It counts turns.
 const backfillWindow = 4
 
 func serveCandidate(blocks *blockstore.Store, want *wire.WantCandidate) *wire.Message {
@@ -69,6 +69,7 @@ func (s *Sync) FillIn(head *ledger.Head, alarm *pace.Alarm) error {
 		return nil
 	}
 	s.asker.head, s.search.heights = head.Height, s.search.heights[:0]
+	s.asker.quickBlocks = quickBlocksAfter(head)
 	s.asker.begin(alarm.Now)
 	defer func() { alarm.Set(s.asker.end()) }()
 	if s.config.Blocks.Last() >= head.Height {
@@ -93,7 +94,7 @@ func (s *Sync) backfill(head *ledger.Head) error {
 	if got == nil {
 		s.seek(recordAt(top))
 	}
-	for height := top - 1; height > 0 && height+backfillWindow > top; height-- {
+	for height := top - 1; height > 0 && height+uint64(s.asker.window(backfillWindow, backfillWindow)) > top; height-- {
 		s.asker.askAhead(recordAt(height), holdsBlock(height))
 	}
 	return s.keepRecord(head.Domain, got, hash, s.config.Blocks.Fill)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor/chain"
 	"harbor/internal/engine/job"
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
@@ -25,7 +26,9 @@ type Server struct {
 	// Share is the part of one core that serving may take.
 	Share func() float64
 
-	queue     []order
+	queue []order
+	// waiting holds each peer's further requests for blocks. They join the queue one by one, so a long run delays nobody else.
+	waiting   map[peer.ID][]order
 	busy      bool
 	restUntil time.Duration
 }
@@ -40,8 +43,9 @@ type order struct {
 const (
 	// MaxBacklog is how many bytes may wait for a peer before its further requests are ignored.
 	MaxBacklog = 4 << 20
-	// mostOrders is more than an honest peer has open.
-	mostOrders = 2 * perSource
+	// mostOrders is more than an honest peer has open, and mostWaiting is the same on a quick ledger.
+	mostOrders  = 2 * perSource
+	mostWaiting = mostOrders * chain.MostGapsPerTurn
 	// The server rests once it owes leastRest, so a few answers go at once.
 	leastRest = 300 * time.Millisecond
 )
@@ -54,15 +58,33 @@ func (s *Server) Take(from peer.ID, member bool, request *wire.Message) bool {
 			open++
 		}
 	}
-	if open >= mostOrders || s.Network.Queued(from) > MaxBacklog {
+	switch next := (order{from, member, request}); {
+	case s.Network.Queued(from) > MaxBacklog:
 		return false
+	case open < mostOrders:
+		s.queue = append(s.queue, next)
+	case request.WantBlock == nil || len(s.waiting[from]) >= mostWaiting:
+		return false
+	case s.waiting == nil:
+		s.waiting = map[peer.ID][]order{from: {next}}
+	default:
+		s.waiting[from] = append(s.waiting[from], next)
 	}
-	s.queue = append(s.queue, order{from, member, request})
 	return true
+}
+
+// admitNext gives a place that a peer has left in the queue to its next request. One that reads no answers loses them all.
+func (s *Server) admitNext(from peer.ID) {
+	if waiting := s.waiting[from]; len(waiting) == 0 || s.Network.Queued(from) > MaxBacklog {
+		delete(s.waiting, from)
+	} else {
+		s.queue, s.waiting[from] = append(s.queue, waiting[0]), waiting[1:]
+	}
 }
 
 // Unlinked forgets a peer's requests.
 func (s *Server) Unlinked(id peer.ID) {
+	delete(s.waiting, id)
 	s.queue = slices.DeleteFunc(s.queue, func(o order) bool { return o.from == id })
 }
 
@@ -76,6 +98,7 @@ func (s *Server) Advance(alarm *pace.Alarm) {
 	s.queue[0].member = true
 	next, started := s.queue[at], alarm.Now
 	s.queue, s.busy = slices.Delete(s.queue, at, at+1), true
+	s.admitNext(next.from)
 	answer := s.answerer(next.request)
 	var took time.Duration
 	s.Chore(func() {

@@ -19,6 +19,8 @@ type source struct {
 	shown uint64
 	// current means that it had caught up, and has since lacked nothing that it was asked for.
 	current bool
+	// takesRuns means that it keeps up to mostWaiting requests for blocks. Release 0.4.0 drops those beyond mostOrders.
+	takesRuns bool
 	// weight is what its word counts for where sources disagree. Anyone can open many links, but not with stake.
 	weight    uint64
 	roundTrip time.Duration
@@ -39,7 +41,7 @@ type source struct {
 const (
 	// A source's bench time doubles with each failure in a row, from the first to the longest.
 	firstBench = leastAnswerWait / 2
-	// perSource spreads the load, and bounds what one slow source can hold up.
+	// perSource spreads the load, and bounds what one slow source can hold up. Blocks count by whole turns.
 	perSource = 4
 	// costOfQuestion is the distance, as a round trip, that is worth going to spare a peer one more question.
 	costOfQuestion = pace.LongestTrip / 4

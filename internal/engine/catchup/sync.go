@@ -96,6 +96,14 @@ const (
 	never    = time.Duration(1<<63 - 1)
 )
 
+// quickBlocksAfter is for a turn that ends on time, which has half of what the rules allow.
+func quickBlocksAfter(head *ledger.Head) int { return max(int(head.MostQuickBlocks())/2-1, 0) }
+
+// window returns how many blocks to ask for at once. Small quick blocks may exceed most, up to least turns of them.
+func (a *asker) window(least, most int) int {
+	return min(max(windowBytes/(1+a.largestAnswer()), least), max(most, a.blocksIn(least)))
+}
+
 // NewSync makes a Sync that knows no peer yet.
 func NewSync(config Config) *Sync {
 	return &Sync{config: config, asker: asker{network: config.Network, out: config.Out}, behindSince: never}
@@ -114,7 +122,7 @@ func (s *Sync) OnStatus(id peer.ID, status *wire.Status, power uint64) {
 		from.trialAt = 0
 	}
 	from.first, from.final, from.snapshots = status.First, status.Final, status.Snapshots
-	from.current = status.Current
+	from.current, from.takesRuns = status.Current, status.Rules >= chain.GuardedRules
 	from.weight, from.roundTrip, s.wake = 1+power, s.config.Network.RoundTrip(id), 0
 }
 
@@ -159,6 +167,8 @@ type Hold struct {
 	Until, AfterClaim time.Duration
 	// Streaming, unless 0, is the first later block that is on its way by other means. None from there on is asked for ahead.
 	Streaming uint64
+	// WithResults has blocks fetched whole, so that Sequel can give them before they are run.
+	WithResults bool
 }
 
 // Advance sends the requests that are due, and returns what it has found, if anything, and when to
@@ -176,7 +186,7 @@ func (s *Sync) Advance(head *ledger.Head, hold Hold, now time.Duration) (found F
 			s.anchor = anchor{}
 		}
 	}
-	s.hold = hold
+	s.hold, s.asker.quickBlocks = hold, quickBlocksAfter(head)
 	s.asker.begin(now)
 	s.search.heights = s.search.heights[:0]
 	found, restoring, err := s.advanceRestore(head, now)
@@ -202,6 +212,10 @@ func (s *Sync) nextBlock(head *ledger.Head, now time.Duration) Found {
 			return Found{}
 		}
 	}
+	blockAt := bodyAt
+	if s.hold.WithResults {
+		blockAt = recordAt
+	}
 	askAt, farthest := max(s.hold.Until, s.behindSince+s.hold.AfterClaim), never
 	ask, askAhead := s.asker.ask, s.asker.askAhead
 	switch {
@@ -209,25 +223,25 @@ func (s *Sync) nextBlock(head *ledger.Head, now time.Duration) Found {
 		// What has been asked for already is still welcome.
 		ask, askAhead = s.asker.want, s.asker.want
 		s.asker.wakeBy(askAt)
-	case now < askAt+nearWait && highest == head.Height+1 && !s.asker.hasAsked(bodyAt(highest)):
+	case now < askAt+nearWait && highest == head.Height+1 && !s.asker.hasAsked(blockAt(highest)):
 		s.asker.wakeBy(askAt + nearWait)
 		farthest = s.asker.nearby()
 	}
 	var found Found
-	window := uint64(min(max(windowBytes/(1+s.asker.largestAnswer()), leastWindow), mostWindow))
+	window := uint64(s.asker.window(leastWindow, mostWindow))
 	for height := head.Height + 1; height <= min(head.Height+window, highest); height++ {
 		suits := func(from *source) bool { return from.roundTrip <= farthest && holdsBlock(height)(from) }
 		if height > head.Height+1 {
 			if height == s.hold.Streaming {
 				askAhead = s.asker.want
 			}
-			askAhead(bodyAt(height), suits)
+			askAhead(blockAt(height), suits)
 			continue
 		}
-		got := ask(bodyAt(height), suits)
+		got := ask(blockAt(height), suits)
 		if got == nil {
 			if now >= askAt && farthest == never {
-				s.seek(bodyAt(height))
+				s.seek(blockAt(height))
 			}
 			continue
 		}
@@ -239,6 +253,9 @@ func (s *Sync) nextBlock(head *ledger.Head, now time.Duration) Found {
 			continue
 		}
 		found = Found{Header: block.Header, Block: &chain.Block{Header: block.Header.Header, Body: body}}
+	}
+	if s.awaitsSequel(head) {
+		return Found{}
 	}
 	return found
 }

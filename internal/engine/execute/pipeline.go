@@ -175,12 +175,12 @@ func (w *worker) discard() {
 }
 
 // Save runs a final block unless it is the one last run, flushes it, and makes it the ledger's head.
-// From this call on, no run of its height may be advanced.
-func (p *Pipeline) Save(block *chain.Block, commit *chain.Certificate, done func(*ledger.Executed, error)) {
+// From this call on, no run of its height may be advanced. The final blocks of sequel share the flush, and are not run yet.
+func (p *Pipeline) Save(block *chain.Block, commit *chain.Certificate, sequel []*blockstore.Record, done func(*ledger.Executed, error)) {
 	var executed *ledger.Executed
 	var err error
 	w := p.worker
-	p.save = &task{func() { executed, err = w.save(block, commit) }, func() {
+	p.save = &task{func() { executed, err = w.save(block, commit, sequel) }, func() {
 		if err == nil && w.blocks.EndsSegment(block.Header.Height) {
 			var untidy error
 			p.tidy = &task{func() { untidy = w.blocks.Tidy() }, func() { p.failOn(untidy) }}
@@ -189,7 +189,7 @@ func (p *Pipeline) Save(block *chain.Block, commit *chain.Certificate, done func
 	}}
 }
 
-func (w *worker) save(block *chain.Block, commit *chain.Certificate) (_ *ledger.Executed, err error) {
+func (w *worker) save(block *chain.Block, commit *chain.Certificate, sequel []*blockstore.Record) (_ *ledger.Executed, err error) {
 	executed, header := w.executed, &block.Header
 	if executed != nil && executed.Hash == commit.Block {
 		w.executed = nil
@@ -206,7 +206,7 @@ func (w *worker) save(block *chain.Block, commit *chain.Certificate) (_ *ledger.
 	err = w.blocks.Save(&blockstore.Record{
 		CertifiedHeader: chain.CertifiedHeader{Header: *header, Certificate: *commit},
 		Body:            block.Body, Results: executed.Results, Signers: w.machine.Head().NextSigners,
-	}, w.draft)
+	}, w.draft, sequel...)
 	if w.draft = nil; err != nil {
 		return nil, fmt.Errorf("saving block %d: %w", header.Height, err)
 	}

@@ -42,6 +42,8 @@ type Resolver struct {
 	Seat   *seat.Seat
 	Link   *thinlink.Link
 	Dialer *peerset.Dialer
+
+	slowDisk
 }
 
 // A Search is the resolver's work at one height.
@@ -126,6 +128,9 @@ func (s *Search) byHashOrShards(alarm *pace.Alarm) {
 // hold says for how long the block is left to the cheaper ways before it is asked for by height.
 func (s *Search) hold(awaitsParts bool) (hold catchup.Hold) {
 	h := s.height
+	if s.sharesFlushes && h.Behind {
+		return catchup.Hold{WithResults: true}
+	}
 	hold.Streaming = s.Link.Streaming(h)
 	switch final := h.Final(); {
 	case awaitsParts, final != nil && h.Holds(final.Block):
@@ -178,6 +183,10 @@ func (s *Search) byHeight(hold catchup.Hold, alarm *pace.Alarm) Found {
 		return Found{}
 	}
 	if found.Block != nil {
+		if final := s.height.Final(); final != nil && s.height.Blocks[final.Block] != nil {
+			// It awaits the rest of its turn.
+			return Found{}
+		}
 		s.Link.OnFetched()
 		s.Work.VoteSignatures.Add(uint64(len(found.Header.Certificate.Signatures)))
 	}

@@ -14,6 +14,7 @@ func (d watchedDisk) SetLabel(label []byte) bool { return disk.SetLabel(d.FS, la
 type watchedFile struct {
 	disk.File
 	user *process
+	name string
 }
 
 // Open implements disk.FS.
@@ -22,7 +23,7 @@ func (d watchedDisk) Open(name string) (disk.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return watchedFile{file, d.user}, nil
+	return watchedFile{file, d.user, name}, nil
 }
 
 // Stamp serves disk.StampOf.
@@ -39,7 +40,9 @@ func (f watchedFile) Sync() error {
 	if before := p.shownBeforeJob; before != nil && p.shown() > *before {
 		p.world.violate(promiseReceipts, "%v showed block %d to its clients, and only then flushed", p, p.shown())
 	}
-	p.flushed = true
+	if p.flushed = true; p.onFlush != nil {
+		p.onFlush(f.name)
+	}
 	p.chargeFlush()
 	return f.File.Sync()
 }

@@ -46,6 +46,8 @@ type node struct {
 	slowJobs int
 	// flushTakes is how long a job that flushes takes besides, in a run without costs.
 	flushTakes time.Duration
+	// onFlush, if set, hears of each file that is flushed, and may change that.
+	onFlush func(file string)
 	backed     backed
 	// recoversAt is the block that it must flush to make up for its last loss of data.
 	recoversAt uint64

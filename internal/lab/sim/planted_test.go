@@ -29,7 +29,7 @@ var bugs = []bug{
 	{"no R1 or R2", "internal/consensus/recovery.go", "return at == r.cleared", "return true"},
 	{"R1 a round early", "internal/consensus/recovery.go", "Round: at.Round - 1}", "Round: at.Round + 1}"},
 	{"R2 a height early", "internal/consensus/recovery.go", "Height: at.Height - 1}", "Height: at.Height + 1}"},
-	{"block not flushed", "internal/storage/blockstore/write.go", "w.store(record, draft, disk.File.Sync)", "w.store(record, draft, noFlush)"},
+	{"block not flushed", "internal/storage/blockstore/write.go", "w.store(record, draft, disk.File.Sync, sequel...)", "w.store(record, draft, noFlush, sequel...)"},
 	{"candidate not flushed", "internal/storage/blockstore/candidate.go", "d.header.Height, disk.File.Sync,", "d.header.Height, noFlush,"},
 	{"candidate forgotten at a restart", "internal/engine/voting/voted/files.go", "append(records, noted...)", "append(records, noted[:0]...)"},
 	{"certificate put on another candidate", "internal/storage/blockstore/block.go", "held.Header != r.Header", "held.Header.Height != r.Header.Height"},

@@ -7,20 +7,24 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"harbor/chain"
 	"harbor/internal/storage/disk"
 )
 
-// blockFingerprints is the fingerprints of one block, as they are stored.
-type blockFingerprints struct {
-	height uint64
-	sorted []byte
-}
-
 // A finder looks for transactions. The catalog's mutex guards its cache.
 type finder struct {
 	*catalog
-	fingerprints [cachedFingerprints]blockFingerprints
+	// fingerprints are by height, as they are stored.
+	fingerprints *simplelru.LRU[uint64, []byte]
+	cachedBytes  int
+}
+
+func (f *finder) open(c *catalog) {
+	f.catalog = c
+	// Only a size of zero fails.
+	f.fingerprints, _ = simplelru.NewLRU(cachedFingerprints, func(_ uint64, sorted []byte) { f.cachedBytes -= len(sorted) })
 }
 
 // Find returns the place of a transaction. Its id tells the span of time in which its block must
@@ -117,12 +121,11 @@ func (f *finder) findIn(height uint64, e entry, id chain.TxID) (int, error) {
 }
 
 func (f *finder) fingerprintsOf(height uint64) ([]byte, error) {
-	slot := &f.fingerprints[height%cachedFingerprints]
 	f.mutex.Lock()
-	cached := *slot
+	cached, isCached := f.fingerprints.Get(height)
 	f.mutex.Unlock()
-	if cached.height == height {
-		return cached.sorted, nil
+	if isCached {
+		return cached, nil
 	}
 	fromRecord := func(r *Record) []byte { return appendFingerprints(nil, r.Results[:r.Header.TxCount]) }
 	sorted, err := read(f.catalog, f.entryOf, height, fromRecord, (*reading).fingerprints)
@@ -131,6 +134,10 @@ func (f *finder) fingerprintsOf(height uint64) ([]byte, error) {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	*slot = blockFingerprints{height, sorted}
+	f.fingerprints.Remove(height)
+	f.fingerprints.Add(height, sorted)
+	for f.cachedBytes += len(sorted); f.cachedBytes > cachedFingerprintBytes; {
+		f.fingerprints.RemoveOldest()
+	}
 	return sorted, nil
 }

@@ -65,8 +65,10 @@ const (
 	cachedRecords    = 4
 	cachedUnpacked   = 4
 	cachedIndexes    = 16
-	// cachedFingerprints covers twice chain.MaxTxLifetime at a block a second.
-	cachedFingerprints = 256
+	// cachedFingerprints covers twice chain.MaxTxLifetime at a turn a second, however many blocks a turn has. The
+	// bytes cover it once when every turn is full.
+	cachedFingerprints     = 256 * chain.MostGapsPerTurn
+	cachedFingerprintBytes = 128 * chain.MaxBlockTxs * fingerprintBytes
 )
 
 // A Store holds blocks. Writers take turns, and readers do not wait for a block's flush. The Store itself only
@@ -85,7 +87,8 @@ type Store struct {
 // segments that are not sealed, so that what it then says of them is both durable and intact.
 func Open(fs disk.FS, options Options) (*Store, error) {
 	c := &catalog{fs: fs, segmentBlocks: cmp.Or(options.SegmentBlocks, defaultSegmentBlocks), floor: 1}
-	s := &Store{catalog: c, finder: finder{catalog: c}, ancestry: ancestry{catalog: c}, salvage: options.Salvage}
+	s := &Store{catalog: c, ancestry: ancestry{catalog: c}, salvage: options.Salvage}
+	s.finder.open(c)
 	s.sweeper = sweeper{catalog: c, ancestry: &s.ancestry}
 	s.writer = writer{catalog: c, reserve: s.sweeper.reserve, pieceBytes: cmp.Or(options.PieceBytes, defaultPieceBytes), stageFrom: cmp.Or(options.StageFrom, defaultStageFrom)}
 	err := s.recover(options.Unprune)

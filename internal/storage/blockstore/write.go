@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"harbor/chain"
 	"harbor/internal/storage/disk"
 )
 
@@ -26,6 +27,8 @@ type writer struct {
 	staged staged
 	// drafted is the highest height at which pieces were written.
 	drafted uint64
+	// highestFilled is the highest block that may not have been flushed.
+	highestFilled uint64
 	// unsealed is a segment that Save has made whole.
 	unsealed *segment
 	// floorName is the file that gives the floor, if any.
@@ -44,8 +47,10 @@ func (w *writer) Append(record *Record) error {
 
 // Save is Append for a block that others wait for. It takes the block's finished draft, if there is one,
 // and leaves to Tidy whatever is not needed to make the block durable.
-func (w *writer) Save(record *Record, draft *Draft) error {
-	return w.store(record, draft, disk.File.Sync)
+//
+// The blocks of sequel follow it in order. Those that fit the same write share its flush, and their own Save then needs none.
+func (w *writer) Save(record *Record, draft *Draft, sequel ...*Record) error {
+	return w.store(record, draft, disk.File.Sync, sequel...)
 }
 
 // EndsSegment reports whether Tidy has work after the Save of a height.
@@ -93,13 +98,16 @@ func (w *writer) Fill(record *Record) error {
 	if last := w.Last(); record.Header.Height > last {
 		return fmt.Errorf("block %d fills no gap: the store ends at %d", record.Header.Height, last)
 	}
+	w.turn.Lock()
+	w.highestFilled = max(w.highestFilled, record.Header.Height)
+	w.turn.Unlock()
 	if err := w.store(record, nil, noFlush); err != nil {
 		return err
 	}
 	return w.sealWhole()
 }
 
-func (w *writer) store(record *Record, draft *Draft, flush func(disk.File) error) error {
+func (w *writer) store(record *Record, draft *Draft, flush func(disk.File) error, sequel ...*Record) error {
 	w.turn.Lock()
 	defer w.turn.Unlock()
 	if err := w.sealUnsealed(); err != nil {
@@ -118,7 +126,7 @@ func (w *writer) store(record *Record, draft *Draft, flush func(disk.File) error
 	case height < w.floor:
 		return nil
 	}
-	return w.stopOn(w.write(record, draft, flush))
+	return w.stopOn(w.write(record, draft, flush, sequel))
 }
 
 // A plan says what a segment lacks of a record, and where that goes.
@@ -132,7 +140,7 @@ type plan struct {
 	held staged
 }
 
-func (w *writer) write(record *Record, draft *Draft, flush func(disk.File) error) error {
+func (w *writer) write(record *Record, draft *Draft, flush func(disk.File) error, sequel []*Record) error {
 	p, err := w.plan(record)
 	if err != nil {
 		return err
@@ -149,16 +157,43 @@ func (w *writer) write(record *Record, draft *Draft, flush func(disk.File) error
 		w.lender = lender{height, block.part(partHeader), record.Certificate.Signatures}
 	}
 	if len(b.bytes) == 0 {
+		if height > w.highestFilled {
+			return nil
+		}
 		// The block is held, but perhaps from a Fill that has not been flushed.
 		return w.withFile(p.segment, flush)
+	}
+	var further []frame
+	// After a torn write, a scan takes back only one block whose set was lost.
+	if !p.lacksSet && height > w.Last() {
+		further = w.addSequel(&b, p.segment, &record.Header, sequel)
 	}
 	if err := w.writeBatch(p.segment, &b, flush); err != nil {
 		return err
 	}
-	if complete := w.publish(p.segment, record, block, set, b.end()); complete {
+	complete := w.publish(p.segment, record, block, set, b.end())
+	for i, f := range further {
+		complete = w.publish(p.segment, sequel[i], f, frame{}, b.end())
+	}
+	if complete {
 		w.unsealed = p.segment
 	}
 	return nil
+}
+
+// addSequel adds the blocks that follow a header, while they have its set and its segment and the batch stays small.
+func (w *writer) addSequel(b *batch, seg *segment, header *chain.Header, sequel []*Record) (frames []frame) {
+	for _, next := range sequel {
+		height := header.Height + 1
+		if next.Header.Height != height || height > seg.last || next.Header.Signers != header.Signers ||
+			len(b.bytes)+len(next.Body) > maxKeptBuffer || next.check() != nil {
+			break
+		}
+		f := b.addBlock(next, nil, staged{}, w.lenderTo(seg, height))
+		w.lender = lender{height, f.part(partHeader), next.Certificate.Signatures}
+		frames, header = append(frames, f), &next.Header
+	}
+	return frames
 }
 
 // lenderTo returns the parent of a height, if that was the last block written and is in the same file.
