@@ -48,7 +48,7 @@ type node struct {
 	flushTakes time.Duration
 	// onFlush, if set, hears of each file that is flushed, and may change that.
 	onFlush func(file string)
-	backed     backed
+	backed  backed
 	// recoversAt is the block that it must flush to make up for its last loss of data.
 	recoversAt uint64
 	// lostData means that its disk was wiped, damaged or rolled back at some time in the run.
