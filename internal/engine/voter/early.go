@@ -54,10 +54,6 @@ func (v *Voter) PrepareEarly(h *height.Height, parent *ledger.Head, child *round
 	}
 	v.early = chain.Vote{Statement: statement}
 	v.Seat.Pen.SignEarly(statement, h.Set, result.Block, func(vote chain.Vote) {
-		// Past its height the vote is of no use, and its seats may be those of another set.
-		if v.early = vote; v.position.Number > vote.Height {
-			return
-		}
 		way := voting.NewRoute(v.Peers, v.Pace, rules.Leader())
 		way.Use(child.Outline().Collectors, v.Uptime())
 		for _, letter := range way.Cast(vote, v.Uptime()) {
@@ -65,6 +61,7 @@ func (v *Voter) PrepareEarly(h *height.Height, parent *ledger.Head, child *round
 			v.Out.Post(letter)
 		}
 		child.Stamp(&child.Trace.Prepared)
+		v.early = vote
 		v.adopt(v.position, parent.Hash)
 	})
 }
