@@ -37,7 +37,7 @@ with that memo, as after the home was restored from a backup.`,
 	command.Flags().Var(number{amount, 1}, "amount", "how much to pay")
 	batch := command.Flags().String("batch", "", "pay each row of this CSV `file` of accounts and amounts")
 	var search payouts.Search
-	command.Flags().Func("search-since", "with --batch, search the ledger for earlier payments only from this `time`, such as the day on which the file was made", timeInto(&search.Since))
+	command.Flags().Func("search-since", "with --batch, search the ledger for earlier payments only from this `time`, such as the day on which the file was made", earliestInto(&search.Since))
 	command.Flags().BoolVar(&search.TrustIndex, "trust-index", false, "with --batch, search by the index of your own --node, which is much faster")
 	single := []string{"to", "amount", "sign-only", "dry-run", "propose", "after", "expires-at"}
 	command.PreRun = func(command *cobra.Command, _ []string) {

@@ -36,3 +36,16 @@ func timeInto(t *chain.Time) func(string) error {
 		return fmt.Errorf("%q is neither a day such as 2027-01-31, nor a time with its zone such as 2027-01-31T09:30:00Z", text)
 	}
 }
+
+// earliestZone is how far ahead of UTC any clock is.
+const earliestZone = 14 * time.Hour
+
+// earliestInto is timeInto for a day in a zone that is unknown. It takes the time at which that day first begins.
+func earliestInto(t *chain.Time) func(string) error {
+	return func(text string) error {
+		if day, err := time.Parse(time.DateOnly, text); err == nil {
+			text = day.Add(-earliestZone).Format(time.RFC3339)
+		}
+		return timeInto(t)(text)
+	}
+}

@@ -24,6 +24,8 @@ type Event struct {
 	Memo string `json:"memo"`
 	// Deposit is set if the event raises a balance of To.
 	Deposit *Deposit `json:"deposit,omitempty"`
+	// Cause is the transaction whose id is Tx. It is shared, and must not be changed.
+	Cause *chain.Tx `json:"-"`
 }
 
 // An EventPage is the next events, and how far the reader has got even if there were none.
@@ -146,7 +148,7 @@ func (l *Ledger) complete(ctx context.Context, block *Block, matches []match) (e
 					return nil, errors.Join(fmt.Errorf("block %d has a result without its transaction", m.Height), err)
 				}
 			}
-			m.Memo = tx.Memo
+			m.Memo, m.Cause = tx.Memo, tx
 		} else if t, described := chain.TransferAt(m.rest, 0); described {
 			m.Memo = t.Memo
 		}

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harbor/api"
+	"harbor/chain"
 	"harbor/client/internal/nodes"
 	"harbor/client/internal/standing"
 	"harbor/internal/sleep"
@@ -55,6 +56,8 @@ type eventReader struct {
 	filter EventFilter
 	// name is what the caller asked for, unless that was an id.
 	name string
+	// askedID is that of the ledger on which Events was called.
+	askedID chain.LedgerID
 	stay
 }
 
@@ -73,13 +76,15 @@ type stay struct {
 	hasSought bool
 	// isPlaced means that the ledger is known to have reached a follower's first cursor.
 	isPlaced bool
+	// seemsBehind means that a follower's last read ended at a block that seems old.
+	seemsBehind bool
 }
 
 func (r *eventReader) start(ctx context.Context, asked *Ledger) error {
 	if r.filter.TrustIndex && r.filter.Account.IsZero() {
 		return errors.New("an index finds the events of one account, so name one")
 	}
-	if asked.byName {
+	if r.askedID = asked.domain.Ledger; asked.byName {
 		r.name = asked.name
 	}
 	for {
@@ -105,11 +110,7 @@ func (r *eventReader) firstLedger(ctx context.Context, asked *Ledger) (*Ledger, 
 	if r.filter.OneLedger {
 		return asked, asked.checkCovers(ctx, r.filter.Period)
 	}
-	first, err := asked.holderAt(ctx, r.filter.Since)
-	if err != nil || first == asked {
-		return first, err
-	}
-	return first, asked.client.checkUnpinned(first)
+	return asked.holderAt(ctx, r.filter.Since)
 }
 
 // waitOut returns err, unless that is an outage and the reader a follower.
@@ -158,18 +159,28 @@ func (l *Ledger) relative(ctx context.Context, cursor Cursor) (*Ledger, error) {
 	case own != others:
 		return nil, fmt.Errorf("cursor %v is from %v, and %v has another currency; ask for ledger %d, or start afresh from 0:0", cursor, other, l, cursor.Ledger)
 	}
-	return other, l.client.checkUnpinned(other)
+	return other, l.client.checkUnpinned(other, l.domain.Ledger)
 }
 
-func (c *Client) checkUnpinned(next *Ledger) error {
-	if c.options.Node == "" {
+// checkUnpinned keeps a reader that names a node from going past that node's ledger.
+func (c *Client) checkUnpinned(next *Ledger, served chain.LedgerID) error {
+	if c.options.Node == "" || next.domain.Ledger <= served {
 		return nil
 	}
 	return fmt.Errorf("the next events are on %v, which the node at %s does not serve; ask without naming a node", next, api.ShowURL(c.options.Node))
 }
 
+// precedesPinned reports whether a ledger is a predecessor of the one that a named node serves. Only other nodes have
+// its blocks, and the caller's trust in an index does not extend to them.
+func (r *eventReader) precedesPinned(l *Ledger) bool {
+	return l.client.options.Node != "" && l.domain.Ledger < r.askedID
+}
+
 // enter moves to a place on a ledger.
 func (r *eventReader) enter(l *Ledger, after Cursor) {
+	if r.precedesPinned(l) {
+		l = l.everywhere()
+	}
 	r.filter.After = cursorOn(l.domain.Ledger, max(after.Height, 1), after.Index)
 	if r.stay = (stay{ledger: l}); !r.filter.Follow {
 		r.inquiry = l.tracker.Inquire()
@@ -224,7 +235,7 @@ func (r *eventReader) leave(ctx context.Context) (_ []EventPage, more bool, _ er
 		return nil, true, cmp.Or(r.pause(ctx, nil), r.waitOut(ctx, r.checkFate(ctx)))
 	}
 	next := r.ledger.client.Open(successor.Name, successor.ID, successor.Slot)
-	if err := next.client.checkUnpinned(next); err != nil {
+	if err := next.client.checkUnpinned(next, r.askedID); err != nil {
 		return nil, false, err
 	}
 	r.enter(next, Cursor{})
@@ -275,7 +286,7 @@ func (r *eventReader) unreadable(cause error) error {
 }
 
 func (r *eventReader) read(ctx context.Context) ([]EventPage, error) {
-	if r.filter.TrustIndex && r.filter.After.Height < r.last {
+	if r.filter.TrustIndex && r.filter.After.Height < r.last && !r.precedesPinned(r.ledger) {
 		return r.readIndexed(ctx)
 	}
 	// Without an account every transaction matches, so every memo is needed.
@@ -283,11 +294,16 @@ func (r *eventReader) read(ctx context.Context) ([]EventPage, error) {
 	if r.isEnd {
 		span.Count = int(min(r.last-span.From+1, api.MaxPageBlocks))
 	}
+	if r.seemsBehind && !r.isEnd && span.From >= r.ledger.Seen() {
+		// Only a later header shows that a short page leaves blocks out.
+		r.glimpseNewest(ctx)
+	}
 	fetch := r.ledger.verifier.Blocks
 	if span.From <= max(r.last, r.ledger.Seen()) {
 		fetch = r.ledger.verifier.FinalBlocks
 	}
 	blocks, err := fetch(ctx, span)
+	r.seemsBehind = r.filter.Follow && len(blocks) > 0 && !r.ledger.client.verifier.SeemsRecent(blocks[len(blocks)-1].Header.Time)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package client_test
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,12 +53,11 @@ func TestANodeThatGivesOneBlockAtATimeLosesItsTurn(t *testing.T) {
 	require.NoError(t, err)
 	lieIn(func(r *harborv1.GetBlocksResponse) { r.Blocks = r.Blocks[:min(len(r.Blocks), 1)] })(w.bad)
 	quill.Prefer(0)
-	var isOtherAsked atomic.Bool
-	lieIn(func(*harborv1.GetBlocksResponse) { isOtherAsked.Store(true) })(w.good)
-	for from := uint64(1); from <= 50 && !isOtherAsked.Load(); {
+	pages := 0
+	for from := uint64(1); from <= 110; pages++ {
 		blocks, err := quill.Blocks(t.Context(), client.BlockRange{From: from, Results: true})
 		require.NoError(t, err)
 		from += uint64(len(blocks))
 	}
-	require.True(t, isOtherAsked.Load())
+	require.Less(t, pages, 50, "for 110 blocks")
 }

@@ -12,4 +12,17 @@ Found by an independent tester (a model).
 
 **Cost.** The slow node is still asked in its turn. A reader that names only that node has no other to go to, and is not warned.
 
-**What remains.** If an honest page takes longer to fetch and check than the hedge of 1.2 s and the slow node's answer together, the slow node wins with its one block. The test's first form counted pages, and showed that under the race detector on a busy machine: 87 pages for 110 blocks. It now checks only that the turn passes.
+## Losing the turn was not enough
+
+Under the race detector on a busy machine, the test took 87 pages for 110 blocks. An honest page took longer to fetch and check than the hedge, so the other node was asked too, and won with its one block. The test was then weakened, wrongly. Its limit of 50 pages is back.
+
+**Fix.** A page that has room, and ends below a block that is known to be final, is partial. A round holds it while any node that was asked has yet to answer, and asks the next node meanwhile. It is taken only if no whole page comes. Both clients do so. A Go follower whose last page seemed old asks for the newest header, so that it knows what is final.
+
+| Option | Why not |
+| --- | --- |
+| Stop the hedge while a page is checked | It does nothing for a slow fetch, and a false page can make its own check wait |
+| Also hold a page that only seems old | With a wrong clock and a frozen node, every new block would wait out the patience |
+
+**Test.** `TestAPartOfAPageDoesNotOutrunAWholeOne`, on a simulated clock, and `web/client/test/nodes.test.ts`.
+
+**Cost and limits.** If one node is frozen and all that answer give partial pages, a page waits out the patience. A node that sends nothing for the whole patience, 10 s by default, counts as frozen, as does one whose page takes that long to check. TypeScript holds partial pages only for events, and its follower does not ask for the newest header.

@@ -17,6 +17,10 @@ const (
 	hopeless
 )
 
+// errPartial comes with an answer that is true, but less than a sound node gives. Being small, it can outrun a whole one.
+// So it is taken only once no other is on its way.
+var errPartial = errors.New("it gave only a part of what was asked")
+
 // A round asks each of a pool's nodes for one answer. Nodes go by their indexes.
 type round[T any] struct {
 	nodes   []*Node
@@ -33,6 +37,8 @@ type round[T any] struct {
 	silent, unreached []int
 	// outcome is the round's, unless a node still answers.
 	outcome roundOutcome
+	// partial is the last reply with errPartial.
+	partial *reply[T]
 }
 
 // A reply is how one try at one node ended.
@@ -49,7 +55,7 @@ type reply[T any] struct {
 // one is slow, since a frozen process looks no different.
 // An answer that goes on arriving may be junk, so meanwhile those that were out of reach are asked again, in turn.
 // Once all have been asked, a silent one is asked again, since it may be a balancer that chose a frozen node.
-func askAround[T any](ctx context.Context, p *Pool, timing Timing, flow *inflow, do Call[T], failure *Error) (none T, _ roundOutcome) {
+func askAround[T any](ctx context.Context, p *Pool, timing Timing, flow *inflow, do Call[T], failure *Error) (T, roundOutcome) {
 	nodes := p.All()
 	r := &round[T]{
 		nodes: nodes, do: do, replies: make(chan reply[T], len(nodes)+mostRepeats), failure: failure,
@@ -71,7 +77,7 @@ func askAround[T any](ctx context.Context, p *Pool, timing Timing, flow *inflow,
 		select {
 		case <-hedge.C:
 			if r.verdicts > 1 {
-				return none, hopeless
+				return r.partialOr(p, hopeless)
 			}
 			if delay := flow.delaysHedge(); delay > 0 {
 				hedge.Reset(delay)
@@ -97,8 +103,11 @@ func askAround[T any](ctx context.Context, p *Pool, timing Timing, flow *inflow,
 				p.preferred.Store(int64(got.index))
 				return got.answer, answered
 			}
-			if r.noteFailure(ctx, got); r.verdicts == Opinions {
-				return none, hopeless
+			if errors.Is(got.err, errPartial) {
+				r.partial = &got
+			}
+			if r.noteFailure(ctx, got); r.verdicts == Opinions || r.partial != nil && len(r.silent) == 0 {
+				return r.partialOr(p, hopeless)
 			}
 		case <-ctx.Done():
 			r.failed = len(nodes)
@@ -106,7 +115,16 @@ func askAround[T any](ctx context.Context, p *Pool, timing Timing, flow *inflow,
 	}
 	// The next call starts with those that this one did not get to.
 	p.preferred.CompareAndSwap(int64(r.first), int64(r.next()))
-	return none, r.giveUp()
+	return r.partialOr(p, r.giveUp())
+}
+
+// partialOr ends a round that has brought no whole answer.
+func (r *round[T]) partialOr(p *Pool, outcome roundOutcome) (none T, _ roundOutcome) {
+	if r.partial == nil {
+		return none, outcome
+	}
+	p.Prefer(r.partial.index)
+	return r.partial.answer, answered
 }
 
 func (r *round[T]) next() int { return (r.first + r.asked) % len(r.nodes) }

@@ -102,11 +102,14 @@ func (l *Ledger) askBlocks(ctx context.Context, span BlockRange, mustHave bool) 
 		WithBody: span.Body, WithResults: span.Results,
 		WaitMs: uint32(min(span.Wait, api.MaxWait).Milliseconds()), KnownSigners: checkpoint.Set.Hash().String(),
 	}
+	final := l.Seen()
 	blocks, err := nodes.AskPage(ctx, l.Pool, request, func(ctx context.Context, page []*harborv1.EncodedBlock) ([]*Block, error) {
 		if mustHave && len(page) == 0 {
 			return nil, fmt.Errorf("it lacks block %d", request.FromHeight)
 		}
 		return l.verifyPage(ctx, request, page, checkpoint.Set)
+	}, func(page []*Block) bool {
+		return len(page) > 0 && page[len(page)-1].Header.Height < final && hasRoom(page)
 	})
 	if err == nil && l.stopsShort(blocks, cmp.Or(int(request.Count), api.MaxPageBlocks)) {
 		l.Pool.MoveOn()
@@ -120,13 +123,18 @@ func (l *Ledger) stopsShort(page []*Block, wanted int) bool {
 	if len(page) == 0 {
 		return true
 	}
+	last := &page[len(page)-1].Header
+	return len(page) < wanted && hasRoom(page) && (last.Height < l.Seen() || !l.network.SeemsRecent(last.Time))
+}
+
+// hasRoom reports whether a page is well under the limit in bytes.
+func hasRoom(page []*Block) bool {
 	size := 0
 	for _, block := range page {
 		size += block.size()
 	}
 	// Certificates, which are not counted here, may be most of a full page.
-	isFull, last := len(page) == wanted || size >= api.MaxPageBytes/4, &page[len(page)-1].Header
-	return !isFull && (last.Height < l.Seen() || !l.network.SeemsRecent(last.Time))
+	return size < api.MaxPageBytes/4
 }
 
 // verifyPage trusts the last header, and through the chain of hashes all before it, however much

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/codec"
@@ -30,6 +31,35 @@ type outlay struct {
 	Height  uint64
 }
 
+// outlaysIn returns what an account has paid in one block. A builder's `pay` may move other sums than it is given, as when it
+// keeps a commission. So what such a transaction asked for counts too.
+func outlaysIn(events []client.Event, account chain.Address, currency chain.Asset) (outlays []outlay) {
+	var asked outlay
+	for _, e := range events {
+		d := e.Deposit
+		if d == nil || e.From != account || e.Cause == nil {
+			continue
+		}
+		if wanted, isRow := rowOf(e.Cause); isRow && e.Cause.Sender == account && asked.ID != e.Tx {
+			asked = outlay{purposeOf(e.Cause.Memo, currency, wanted), e.Tx, e.Ledger, e.Height}
+			outlays = append(outlays, asked)
+		}
+		if moved := (outlay{purposeOf(d.Memo, d.Asset, row{d.To, d.Amount}), e.Tx, e.Ledger, e.Height}); moved != asked {
+			outlays = append(outlays, moved)
+		}
+	}
+	return outlays
+}
+
+// rowOf returns the row for which a batch in the ledger's own currency would have sent a transaction.
+func rowOf(tx *chain.Tx) (_ row, isRow bool) {
+	if len(tx.Operations) != 1 || tx.Operations[0].Kind != payments.Pay.Kind() {
+		return row{}, false
+	}
+	payment, err := codec.Decode[payments.Payment](tx.Operations[0].Body)
+	return row{payment.To, payment.Amount}, err == nil
+}
+
 // A stretch holds every outlay from the end of the last stretch up to a block.
 type stretch struct {
 	Outlays []outlay
@@ -42,7 +72,7 @@ const stretchEvery = 5 * time.Second
 
 // readOutlays returns what the sender has paid on a ledger, and on those that it took over.
 func (b *Batch) readOutlays(ctx context.Context, ledger *client.Ledger, search Search, progress func(chain.Time)) ([]outlay, error) {
-	r := outlayReader{ledger: ledger, progress: progress, filter: client.EventFilter{
+	r := outlayReader{ledger: ledger, currency: b.order.Currency, progress: progress, filter: client.EventFilter{
 		Account: b.order.From, Period: client.Period{Since: search.Since}, TrustIndex: search.TrustIndex,
 	}}
 	// A currency has the id of the first ledger of its line.
@@ -65,6 +95,7 @@ func (b *Batch) readOutlays(ctx context.Context, ledger *client.Ledger, search S
 
 type outlayReader struct {
 	ledger   *client.Ledger
+	currency chain.Asset
 	filter   client.EventFilter
 	progress func(reached chain.Time)
 }
@@ -114,11 +145,7 @@ func (r outlayReader) readOn(ctx context.Context, known stretch, keep func(stret
 		if err != nil {
 			return nil, err
 		}
-		for _, e := range page.Events {
-			if d := e.Deposit; d != nil && e.From == r.filter.Account && e.Tx != (chain.TxID{}) {
-				known.Outlays = append(known.Outlays, outlay{purposeOf(d.Memo, d.Asset, row{d.To, d.Amount}), e.Tx, e.Ledger, e.Height})
-			}
-		}
+		known.Outlays = append(known.Outlays, outlaysIn(page.Events, r.filter.Account, r.currency)...)
 		known.Ledger, known.Before = page.Cursor.Ledger, page.Cursor.Height
 		if time.Since(keptAt) >= stretchEvery && page.Time != 0 {
 			if err := keepRest(); err != nil {

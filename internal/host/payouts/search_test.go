@@ -120,4 +120,29 @@ func TestASuccessorCountsOnlyThePaymentsThatItTookOver(t *testing.T) {
 	paid, err = checkLedger(t, h, order, heir, Search{})
 	require.ErrorIs(t, err, ErrOverlap)
 	require.Equal(t, []int{1}, paid)
+
+	pinned, err := client.New(connect(t, n, ports).Profile(), client.Options{Patience: time.Minute, Node: ports["heir"].URL})
+	require.NoError(t, err)
+	t.Cleanup(pinned.Close)
+	heir, err = pinned.Ledger(t.Context(), "heir")
+	require.NoError(t, err)
+	paid, err = checkLedger(t, home.Home(t.TempDir()), order, heir, Search{})
+	require.ErrorIs(t, err, ErrOverlap, "the named node has only the successor's blocks")
+	require.Equal(t, []int{1}, paid)
+}
+
+func TestAPaymentCountsOnceForItsRowWhateverCommissionIsKept(t *testing.T) {
+	tx := &chain.Tx{ID: chain.TxID{1}, Sender: chain.Address{7}}
+	tx.Operations = []chain.Operation{payments.Pay.With(payments.Payment{To: bob, Amount: 100})}
+	moved := func(to chain.Address, amount uint64) client.Event {
+		return client.Event{Tx: tx.ID, Cause: tx, Event: chain.Event{From: tx.Sender}, Deposit: &client.Deposit{Asset: 1, To: to, Amount: amount}}
+	}
+	house := chain.Address{8}
+	for _, events := range [][]client.Event{{moved(bob, 100)}, {moved(house, 1), moved(bob, 99)}, {moved(house, 1), moved(bob, 100)}} {
+		counts := map[purpose]int{}
+		for _, o := range outlaysIn(events, tx.Sender, 1) {
+			counts[o.Purpose]++
+		}
+		require.Equal(t, 1, counts[purposeOf("", 1, row{bob, 100})])
+	}
 }

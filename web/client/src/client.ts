@@ -106,8 +106,12 @@ export class Client {
    * `sentOn` is the sending ledger's id. Without it, a transfer that a takeover may have undone throws a RangeError.
    */
   transferUnverified(transfer: Transfer, options: Cancellable & { sentOn?: number } = {}): Promise<TransferStatus> {
-    const ask: AskLedger = async (id, name, request) =>
-      (await this.ledger(id, options)).queryUnverified(name, request, options);
+    const ask: AskLedger = async (id, name, request, minHeight) => {
+      const ledger = await this.ledger(id, options);
+      // No answer is from before a header that the client has seen.
+      if (minHeight) await ledger.header(minHeight, options);
+      return ledger.queryUnverified(name, request, options);
+    };
     return locateTransfer(transfer, ask, options.sentOn);
   }
 

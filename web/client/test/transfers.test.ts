@@ -29,3 +29,10 @@ test("a transfer past its ledger's end never left, also before there is a succes
   assert.equal((await locateTransfer(transfer, asking(0))).status, "in_flight");
   assert.deepEqual(await locateTransfer(transfer, asking(0, { height: 7 })), { status: "never_left" });
 });
+
+test("a node that lags behind its ledger's end does not show that a transfer never left", async () => {
+  const [lagging, current] = [asking(0, { height: 7 }), asking(1, { height: 7 })];
+  const ask: AskLedger = (ledger, name, request, minHeight = 0) =>
+    (ledger === 1 && minHeight < 7 ? lagging : current)(ledger, name, request);
+  assert.deepEqual(await locateTransfer(transfer, ask), { status: "unknown" });
+});

@@ -51,8 +51,8 @@ export interface TransferStatus {
   refusal?: string;
 }
 
-/** Runs a query on the ledger with an id. */
-export type AskLedger = <T>(ledger: number, name: string, request: object) => Promise<T>;
+/** Runs a query on the ledger with an id, at a block that is not before `minHeight`. */
+export type AskLedger = <T>(ledger: number, name: string, request: object, minHeight?: number) => Promise<T>;
 
 interface Counts {
   confirmed: number;
@@ -86,15 +86,20 @@ export async function locateTransfer(transfer: Transfer, ask: AskLedger, sentOn?
 
 /** Asks in the order in which a return travels, so that none slips between two answers. */
 async function sight({ origin, number, destination }: Transfer, heir: number, ask: AskLedger): Promise<TransferStatus> {
-  const traceOn = (id: number) => ask<Trace>(id, "harbor-transfer", { origin, number });
+  const traceOn = (id: number, minHeight?: number) => ask<Trace>(id, "harbor-transfer", { origin, number }, minHeight);
   const there = await lineOf(destination, ask)
     .then(({ ledger_id, state }) => (state === "launching" ? undefined : traceOn(ledger_id)))
     .catch(() => undefined);
   const hub = await ask<Passage>(0, "passage", { origin, number, destination });
-  const home = await traceOn(heir);
+  let home: Trace | undefined = await traceOn(heir);
+  const end = home.sent < number && (await ask<{ end?: { height: number } }>(0, "lineage", { id: heir })).end;
+  if (end) {
+    // A node that lags lacks the transfer too, so only the last block can tell.
+    home = await traceOn(heir, end.height).catch(() => undefined);
+    if (!home) return { status: "unknown" };
+    if (home.sent < number) return { status: "never_left" };
+  }
   if (home.refusal) return { status: "returned", refusal: home.refusal };
-  const hasEnded = async () => Boolean((await ask<{ end?: object }>(0, "lineage", { id: heir })).end);
-  if (home.sent < number && (await hasEnded())) return { status: "never_left" };
   if (hub.origin.received < number) return { status: "in_flight", waiting_for: 0 };
   if (hub.refusal) return { status: "in_flight", waiting_for: heir, refusal: hub.refusal };
   // The provider hears of a delivery only later, so it cannot speak for a destination that is silent.

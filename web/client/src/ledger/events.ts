@@ -73,11 +73,17 @@ export class EventReader {
     }
   }
 
-  /** Returns where a reader without a cursor starts. A name covers the first ledger of its line, if that had it too. */
+  /** Returns where a reader without a cursor starts. For a name, that is the first ledger of its line that had it. */
   async #findFirst(meant: Entry): Promise<Entry> {
     const [catalog, { signal }] = [this.#catalog, this.#options];
     const id = this.#isByName ? await catalog.currencyOf(meant, signal) : meant.id;
-    const first = id === meant.id ? meant : await catalog.byId(id, signal);
+    let first = id === meant.id ? meant : await catalog.byId(id, signal);
+    // Ids rise along the way, so no ledger is between two neighbours.
+    while (first.name !== meant.name && first.id + 1 < meant.id) {
+      const { successor } = await first.prover.fate(signal);
+      if (!successor) throw new UnreachableError(`no node of the provider shows who took over ledger ${first.id}`);
+      first = await catalog.byId(successor, signal);
+    }
     return first.name === meant.name ? first : meant;
   }
 
@@ -164,15 +170,19 @@ export class EventReader {
     const pruned = new Set<unknown>();
     const read = async (attempt: Attempt) => {
       const isFinal = height <= Math.max(history.highest, last ?? 0);
+      const due = history.blocksDue(height, last);
       const page = await history.blocks(attempt, height, { wait, last }).catch((error: unknown) => {
         if (error instanceof ConnectError && error.code === Code.OutOfRange) pruned.add(attempt.service);
         throw error;
       });
       if (page.length === 0 && isFinal) throw new Error(`it lacks block ${height}, which is final`);
-      return { page, attempt };
+      return { page, attempt, isPartial: page.length < due && hasRoom(page) };
     };
     try {
-      const { page, attempt } = await nodes.ask(read, signal, { heldMs: wait ? waitMs : 0 });
+      const { page, attempt } = await nodes.ask(read, signal, {
+        heldMs: wait ? waitMs : 0,
+        isPartial: (got) => got.isPartial,
+      });
       // A node that has been cut off looks like a ledger with no news, so the next call goes to another.
       if (history.stopsShort(page)) nodes.moveOn(attempt);
       return page;
@@ -204,6 +214,11 @@ export class EventReader {
     await this.#catalog.provider.source.nodes.rest();
     this.#options.signal?.throwIfAborted();
   }
+}
+
+/** Reports whether a page is well under a node's limit of 2 MiB, most of which may go to certificates. */
+function hasRoom(page: readonly Block[]): boolean {
+  return page.flatMap(({ results }) => results).reduce((bytes, { length }) => bytes + length, 0) < 512 * 1024;
 }
 
 function refuseCursor({ name, history }: Entry): never {

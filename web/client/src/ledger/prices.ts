@@ -29,11 +29,14 @@ export async function provePrices({ id, nodes, history }: Source, signal?: Abort
     if (state.rules < pricedRules) return { fee };
     return { fee, statePrice: state.get("c/state-terms", undefined, readStateTerms)?.Price ?? 0n };
   };
-  let proven = {};
-  await briefly(async (brief) => {
-    proven = await nodes.askOnce(id === 0 ? ofProvider : ofConsumer, brief);
-  }, signal);
-  return proven;
+  let proven: Partial<Prices> | undefined;
+  // A node that keeps sending holds off the others, and would then be taken at its word.
+  for (const way of ["askOnce", "askAll"] as const) {
+    await briefly(async (brief) => {
+      proven ??= await nodes[way](id === 0 ? ofProvider : ofConsumer, brief);
+    }, signal);
+  }
+  return proven ?? {};
 }
 
 /** The fee, and the price of the state that a draft is likely to add: 32 times its operations' bytes, and 4 KiB for each. */

@@ -58,11 +58,13 @@ export async function checkServes({ service, options }: Attempt, domain: Domain)
 type Read<T> = (attempt: Attempt) => Promise<T>;
 
 /** How a read treats silence. */
-export interface Pace {
+export interface Pace<T = unknown> {
   /** How long the read expects a node to hold its call. */
   heldMs?: number;
   /** How many more calls go out once every URL is asked and silent. A balancer may pass one to another node. */
   repeats?: number;
+  /** Knows a true answer that is less than was asked for. Being small, it could outrun a whole one, so those on their way are awaited. */
+  isPartial?: (value: T) => boolean;
 }
 
 /** Gives where the nodes are now. It returns the same array for as long as none has moved. */
@@ -124,7 +126,7 @@ export class Nodes {
   }
 
   /** Returns the first good answer of any node. */
-  async ask<T>(read: Read<T>, signal?: AbortSignal, pace: Pace = {}): Promise<T> {
+  async ask<T>(read: Read<T>, signal?: AbortSignal, pace: Pace<T> = {}): Promise<T> {
     const deadline = performance.now() + this.patienceMs;
     for (let rounds = 0; ; rounds++) {
       try {
@@ -181,7 +183,7 @@ export class Nodes {
    * An answer that goes on arriving may be junk, so meanwhile those that failed without one are asked again, in turn.
    * If several sent at length and none finished, they may have starved each other. Then it asks once more, `alone`.
    */
-  async #askAround<T>(read: Read<T>, deadline: number, pace: Pace, signal?: AbortSignal, alone = false): Promise<T> {
+  async #askAround<T>(read: Read<T>, deadline: number, pace: Pace<T>, signal?: AbortSignal, alone = false): Promise<T> {
     signal?.throwIfAborted();
     const { services } = this;
     const [first, stopper, lengthy] = [this.#current, new AbortController(), new Set<number>()];
@@ -193,6 +195,7 @@ export class Nodes {
     let [askedAt, heardAt, slowWaitMs] = [0, 0, callTimeoutMs];
     let askedAgainAt = 0;
     const unreached: number[] = [];
+    let partial: { place: number; value: T } | undefined;
     let hedge: ReturnType<typeof setTimeout> | undefined;
     const answer = new Promise<{ place: number; value: T }>((resolve, reject) => {
       const mayAskMore = (repeats = 0) =>
@@ -220,7 +223,11 @@ export class Nodes {
       const askAt = (place: number, onFailure?: (cause: unknown) => void) => {
         const options = pacedOptions(stopper.signal, (ageMs) => arrived(place, ageMs));
         read({ service: this.#serviceAt(services, place), options }).then(
-          (value) => resolve({ place, value }),
+          (value) => {
+            if (!pace.isPartial?.(value)) return resolve({ place, value });
+            partial = { place, value };
+            onFailure?.(undefined);
+          },
           (cause: unknown) => {
             if (!lengthy.has(place)) unreached.push(place);
             if (cause instanceof CheckpointTooOldError) reject(cause);
@@ -242,7 +249,8 @@ export class Nodes {
         hedge = setTimeout(widen, (pace.heldMs ?? 0) + hedgeMs);
         const onFailure = (cause: unknown) => {
           failed++;
-          if (mayAskMore()) askNext();
+          if (partial && failed === asked) resolve(partial);
+          else if (mayAskMore()) askNext();
           else if (failed === asked) reject(cause);
         };
         askAt(place, onFailure);

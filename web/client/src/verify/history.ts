@@ -161,6 +161,11 @@ export class History {
     return blocks;
   }
 
+  /** How many blocks that are known to be final the next page from a height asks for. */
+  blocksDue(from: number, last = this.highest): number {
+    return Math.min(this.#count, last - from + 1);
+  }
+
   /** Reports whether another node might have given more. One that hands out true blocks one by one never fails. */
   stopsShort(page: readonly Block[]): boolean {
     const end = page.at(-1)?.header;

@@ -196,8 +196,12 @@ export async function query<Name extends keyof Answers>(
   name: Name,
   request: object,
   call: Call,
+  minHeight = 0,
 ): Promise<Answers[Name]> {
-  const answer = await service.query({ name, requestJson: JSON.stringify(request) }, call);
+  const answer = await service.query(
+    { name, requestJson: JSON.stringify(request), minHeight: BigInt(minHeight) },
+    call,
+  );
   if (answer.failure) throw new Error(answer.detail, { cause: answer.failure });
   return JSON.parse(answer.answerJson);
 }

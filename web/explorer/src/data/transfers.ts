@@ -13,10 +13,10 @@ export function useTransferStatuses(
   const statusOf = useReadings<ReturnType<typeof keyed>, TransferStatus>(
     transfers.map(keyed),
     async ({ transfer }, call, last) => {
-      const ask: AskLedger = async <T>(id: number, name: string, request: object) => {
+      const ask: AskLedger = async <T>(id: number, name: string, request: object, minHeight?: number) => {
         const ledger = ledgers.find((one) => one.id === id);
         if (!ledger) throw new Error(`ledger ${id} is not listed yet`);
-        return (await query(ledger.service, name as "passage", request, call)) as T;
+        return (await query(ledger.service, name as "passage", request, call, minHeight)) as T;
       };
       return last && !["in_flight", "unknown"].includes(last.status) ? last : locateTransfer(transfer, ask, sender.id);
     },
