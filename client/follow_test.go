@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,4 +61,17 @@ func TestANodeThatGivesOneBlockAtATimeLosesItsTurn(t *testing.T) {
 		from += uint64(len(blocks))
 	}
 	require.Less(t, pages, 50, "for 110 blocks")
+}
+
+func TestANodeThatGivesOneBlockAtATimeHoldsBackNoDeposit(t *testing.T) {
+	w, _ := newSparseHistory(t)
+	quill := w.quill()
+	_, err := quill.Header(t.Context(), 110)
+	require.NoError(t, err)
+	var pages atomic.Int64
+	lieIn(func(r *harborv1.GetBlocksResponse) { r.Blocks = r.Blocks[:min(len(r.Blocks), 1)]; pages.Add(1) })(w.bad)
+	quill.Prefer(0)
+	_, amounts := depositsOf(t, quill, client.Cursor{})
+	require.Equal(t, []uint64{20, 40, 60, 80, 100}, amounts)
+	require.Less(t, pages.Load(), int64(50), "of 110 blocks")
 }

@@ -161,6 +161,9 @@ func TestANodesWordEndsNoReaderUnderEarlierRules(t *testing.T) {
 	w.provider.Kill()
 	_, _, err := readEvents(t, w.at(client.Options{}, w.stuck.URL), client.EventFilter{OneLedger: true})
 	require.ErrorIs(t, err, client.ErrUnknownStanding)
+	later := client.EventFilter{OneLedger: true, After: client.Cursor{Height: w.last + 2, Ledger: 1}}
+	_, _, err = readEvents(t, w.at(client.Options{}, w.stuck.URL), later)
+	require.ErrorIs(t, err, client.ErrUnknownStanding, "nor does it refuse a cursor")
 }
 
 func TestANodeCannotPassForAnOlderOneUnderTheNewRules(t *testing.T) {

@@ -14,7 +14,7 @@ Found by an independent tester (a model).
 
 ## Losing the turn was not enough
 
-Under the race detector on a busy machine, the test took 87 pages for 110 blocks. An honest page took longer to fetch and check than the hedge, so the other node was asked too, and won with its one block. The test was then weakened, wrongly. Its limit of 50 pages is back.
+Under the race detector on a busy machine, the test took 87 pages for 110 blocks. An honest page took longer to fetch and check than the hedge, so the other node was asked too, and won with its one block. The test was then weakened, wrongly. Its limit of 50 pages is back, and so is its first form, as `TestANodeThatGivesOneBlockAtATimeHoldsBackNoDeposit`.
 
 **Fix.** A page that has room, and ends below a block that is known to be final, is partial. A round holds it while any node that was asked has yet to answer, and asks the next node meanwhile. It is taken only if no whole page comes. Both clients do so. A Go follower whose last page seemed old asks for the newest header, so that it knows what is final.
 
