@@ -157,6 +157,8 @@ type KeysReport struct {
 	// Sessions and Proposals leave out those whose time has passed.
 	Sessions  []Session  `json:"sessions"`
 	Proposals []Proposal `json:"proposals"`
+	// Tries are the failed attempts at those proposals.
+	Tries []ProposalTry `json:"tries,omitempty"`
 }
 
 // AccountKeys is a query that every ledger answers.
@@ -170,6 +172,7 @@ var AccountKeys = NewQuery("harbor-account", func(v *View, r BalanceRequest) (Ke
 	report.Invited = liveInvitation(bank, r.Account).Fingerprint
 	if v.Rules >= chain.GuardedRules {
 		report.Expectation = &Expectation{report.Fingerprint()}
+		report.Tries = triesAt(bank, r.Account, report.Proposals)
 	}
 	return report, nil
 })
@@ -177,15 +180,15 @@ var AccountKeys = NewQuery("harbor-account", func(v *View, r BalanceRequest) (Ke
 // IsOfKeys reports whether an entry of a state says who controls an account. Only a successor starts with those.
 func IsOfKeys(key []byte) bool { return bytes.HasPrefix(key, []byte(BankNamespace+"keys")) }
 
-// TakenFromFirstKey returns the account of such an entry, if that is a key's own and the key cannot act for it alone.
-func TakenFromFirstKey(key, value []byte) (account chain.Address, isTaken bool) {
+// LostWithoutKeychain returns the account of such an entry, unless that is a key's own and the key can act for it alone.
+func LostWithoutKeychain(key, value []byte) (account chain.Address, isLost bool) {
 	if !IsOfKeys(key) || !keychains.holds(key, len(account)) {
 		return account, false
 	}
 	account = chain.Address(key[len(key)-len(account):])
 	keychain, _ := codec.Decode[Keychain](value) // One that cannot be read lacks the key too.
 	_, isShared := account.Home()
-	return account, !isShared && keychain.checkQuorum(account, []chain.Address{account}, nil) != nil
+	return account, isShared || keychain.checkQuorum(account, []chain.Address{account}, nil) != nil
 }
 
 // CheckEntryOfKeys refuses such an entry of a first state, which anyone may have made, unless the bank can read it.

@@ -16,6 +16,22 @@ type triers struct {
 
 var tries = NewMap[ProposalID, triers]("keys-tried")
 
+// A ProposalTry names a key that has failed to carry out a proposal. It may still approve it.
+type ProposalTry struct {
+	Number uint64        `json:"number"`
+	Key    chain.Address `json:"key"`
+}
+
+func triesAt(bank *View, account chain.Address, open []Proposal) (all []ProposalTry) {
+	for _, p := range open {
+		tried, _ := tries.Get(bank, ProposalID{account, p.Number})
+		for _, key := range tried.Keys {
+			all = append(all, ProposalTry{p.Number, key})
+		}
+	}
+	return all
+}
+
 // CheckUntried refuses a transaction if one of its keys has tried to carry out its proposal before.
 func CheckUntried(v *View, tx *chain.Tx) error {
 	if tx.Proposal == 0 {

@@ -135,6 +135,8 @@ func (s *sending) approve(ctx context.Context, ledger string, approval app.Appro
 		summary = "Withdrew the approval of " + name
 	case lacking <= 0 && officer.account != chain.AddressOf(officer.keys[0].AccountKey()):
 		summary = fmt.Sprintf("Approved %s, which has enough approvals, but is carried out only when one of that account's own keys approves it again", name)
+	case lacking <= 0 && slices.Contains(keys.Value.Tries, app.ProposalTry{Number: approval.Number, Key: officer.account}):
+		summary = fmt.Sprintf("Approved %s, which has enough approvals, but this key has had its one try at carrying it out; have a key that has not tried approve it again, or propose it anew", name)
 	case lacking <= 0:
 		s.draft.Proposal, s.draft.Memo, s.isDescribed = approval.Number, intent.Value.Memo, true
 		return s.send(ctx, ledger, "Carried out "+name, intent.Value.Operations...)

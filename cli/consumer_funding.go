@@ -51,7 +51,7 @@ func (p *program) funding(command *cobra.Command) *funding {
 	flags.StringVar(&f.settings, "init", "", "the settings for the application's Init, as `JSON` or as @FILE")
 	command.MarkFlagsMutuallyExclusive("init", "state")
 	flags.BoolVar(&f.isCopy, "copy", false, "with --state: start a currency of its own, and take over nothing that the exported ledger held or owed")
-	flags.BoolVar(&f.resetsKeys, "reset-keys", false, "copy a state though some accounts have changed their keys, and give those back to their first keys")
+	flags.BoolVar(&f.resetsKeys, "reset-keys", false, "copy a state though that gives some accounts back to their first keys, or locks shared ones")
 	flags.TextVar(&f.terms.Rate, "interest-rate", terms.Rate, "lending: the yearly interest, a `percentage`, which is paid to --from")
 	flags.TextVar(&f.terms.Limit, "loan-limit", terms.Limit, "lending: the `percentage` of a deposit that may be owed")
 	flags.TextVar(&f.terms.Bonus, "liquidation-bonus", terms.Bonus, "lending: the `percentage` that a liquidator gains")
@@ -140,30 +140,11 @@ func (f *funding) inherit(ctx context.Context) (*state.Tree, error) {
 		}
 	}
 	if !f.resetsKeys {
-		if err := checkNoKeyReturns(exported); err != nil {
+		if err := f.checkOwnersKeepAccounts(ctx, exported); err != nil {
 			return nil, err
 		}
 	}
 	return firststate.Copy(exported)
-}
-
-// checkNoKeyReturns refuses a copy that would hand an account's balance and data to a key which may have been stolen.
-func checkNoKeyReturns(exported largestate.Source) error {
-	const mostNamed = 10
-	var named []chain.Address
-	count := 0
-	err := exported(func(key, value []byte) {
-		if account, isTaken := app.TakenFromFirstKey(key, value); isTaken {
-			if count++; count <= mostNamed {
-				named = append(named, account)
-			}
-		}
-	})
-	if err != nil || count == 0 {
-		return err
-	}
-	return fmt.Errorf("a copy keeps no account's keys, so %d of its accounts would go back to first keys that control them no longer, among them %s; pass --reset-keys to accept that",
-		count, joinNames(named, chain.Address.String))
 }
 
 func (f *funding) hasGrants() bool { return len(f.grants)+len(f.files) > 0 }

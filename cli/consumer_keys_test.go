@@ -66,3 +66,19 @@ func TestALedgerWithAFeeFundsSomebodyWhoCanOpenItsSharedAccounts(t *testing.T) {
 	w.json(launch + " --fee 5 --fund dave=5")
 	w.json(launch + " --fee 0")
 }
+
+func TestACopyLocksNoSharedAccountUnasked(t *testing.T) {
+	w, path := newWorld(t), filepath.Join(t.TempDir(), "state")
+	w.json("keys new dave")
+	created := app.NewAccount{Keychain: ledgertest.Keychain(2, "alice", "bob")}
+	w.Edit(func(n *ledgertest.Network) {
+		n.Consumer("quill").Send("alice", app.CreateAccount.With(created))
+		n.Step()
+	})
+	w.json("consumer export quill --out " + path)
+	launch := "consumer launch twin --app payments --from dave --sign-only --copy --state " + path
+	w.json(launch)
+	w.Edit(retireQuill)
+	w.refuse(created.Address(1, ledgertest.Address("alice")).String(), launch)
+	w.json(launch + " --reset-keys")
+}

@@ -6,10 +6,10 @@
 
 **Cause.** Each adds an entry. A change of keys was vital only if it was no longer than the stored keychain, and a key's own account has none stored.
 
-**Fix.** Under version 6 of the rules, an issuer's first 65,536 rulings are vital, and so is replacing the first key of an account that exists. No stranger can use up either. A proposed change of keys may use the sixteenth beyond the limit. Making those vital too was rejected, since each of an account's ten keys could then add more than the account's own size.
+**Fix.** Under version 6 of the rules, an issuer's first 65,536 rulings are vital, and so is replacing the first key of an account that exists. No stranger can use up either. A proposed change of keys may use [half of](bug-guards-use-up-the-reserve.md) the sixteenth beyond the limit. Making those vital too was rejected, since each of an account's ten keys could then add more than the account's own size.
 
 **Test.** `TestAFullStateStopsNoFreezeAndNoReplacementOfAKey`, under both versions.
 
 **Cost.** If every account of a full state replaces its key, the state grows to a little over twice its limit.
 
-**What remains.** Somebody who goes on to fill that sixteenth stops proposals again. Officers can then still replace a key by signing one transaction together.
+**What remains.** Somebody who goes on to fill that half stops proposals again. Officers can then still replace a key by signing one transaction together.

@@ -10,4 +10,4 @@
 
 **Test.** `TestOneOfficerCannotUseUpAProposalByHowItSendsIt` tries all three ways. The audit's test has such a try too.
 
-**Cost.** Two more writes for a proposal that is carried out. A thief can still cost the account one fee for each proposal. The audit sees only a failure's code, so it no longer demands that one which lacked funds is used up.
+**Cost.** Two more writes for a proposal that is carried out. A thief can still cost the account one fee for each proposal. The audit sees only a failure's code, so it [cannot always tell](auditing-tries-at-a-proposal.md) whether one which lacked funds is used up.

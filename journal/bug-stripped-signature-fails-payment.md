@@ -12,4 +12,4 @@
 
 **Cost.** Such an officer needs a second key for its session.
 
-**What remains.** Whoever holds a session's private key can still sign a body that it has seen, if the session allows its operations, and so fail it. Each try costs the session a fee, and it cannot stop its own revocation. This was read, not run.
+**What remains.** Whoever holds a session's private key can still sign a body that it has seen, if the session allows its operations, and so fail it. Each try costs the session a fee, and it cannot stop its own revocation. That is [an open bug](bug-session-key-fails-quorums-payment.md).

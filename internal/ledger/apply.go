@@ -98,13 +98,22 @@ func (x *execution) applySteps(tx decodedTx) error {
 	failure := x.runApplication(tx.Sender, app.TxWork, func(c *app.Context) error {
 		app.ChargeDecoding(c, tx.steps)
 		before, charges := x.run.Growth(), len(x.run.Events())
+		var ofGuards int64
 		for i, step := range tx.steps {
+			beforeStep := x.run.Growth()
 			x.watched.begin(partApply, &tx.Operations[i].Kind)
 			if err := step.Apply(c); err != nil {
 				return err
 			}
+			if isGuard(tx.Operations[i].Kind) {
+				ofGuards += x.run.Growth() - beforeStep
+			}
 		}
-		return x.settle(tx, x.run.Growth()-before, x.run.Events()[charges:])
+		if err := x.settle(tx, x.run.Growth()-before, x.run.Events()[charges:]); err != nil {
+			return err
+		}
+		x.countGuards(ofGuards)
+		return nil
 	})
 	x.watched.report(failure)
 	return failure

@@ -86,7 +86,8 @@ func (x *execution) endProposal(tx decodedTx, failure error) {
 // settle charges for the state that a transaction's operations have added, and holds them to any budget. events are theirs.
 func (x *execution) settle(tx decodedTx, growth int64, events []chain.Event) error {
 	// Officers who are apart must be able to replace a stolen key when the state is full, so that may use the reserve.
-	if growth > 0 && growth < chain.PricedBytes && x.role.Rules >= chain.GuardedRules && app.ProposesKeys(tx.Tx) && x.fit(growth, true) == nil {
+	// Anybody can propose, so the second half is kept from them.
+	if growth > 0 && growth < chain.PricedBytes && x.role.Rules >= chain.GuardedRules && app.ProposesKeys(tx.Tx) && x.isOverByAtMost(x.room.reserve()/2) {
 		growth = 0
 	}
 	if tx.mandates == nil {

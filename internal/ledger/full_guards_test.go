@@ -1,11 +1,13 @@
 package ledger_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/app"
+	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/internal/ledger/ledgertest"
 )
@@ -37,5 +39,50 @@ func TestAFullStateStopsNoFreezeAndNoReplacementOfAKey(t *testing.T) {
 		require.Equal(t, "state_full", failureOf(propose(payTo(bob.Address(), 1))))
 		stranger := usd.Draft(player.Address(), chain.TxBody{Operations: []chain.Operation{replace}, Payer: new(alice.Address())})
 		require.Equal(t, "state_full", failureOf(usd.Pool(ledgertest.Seal(by(stranger, "player"), chain.AsPayer, "alice"))))
+	}
+}
+
+func TestGuardsLeaveTheReserveToChangesThatAddNoEntry(t *testing.T) {
+	const senders = 700
+	replace := app.SetKeys.With(ledgertest.Keychain(1, "dave"))
+	for _, guard := range []string{"freeze", "replace", "propose"} {
+		t.Run(guard, func(t *testing.T) {
+			n := ledgertest.New(t, ledgertest.Config{
+				Issues:      map[string]app.Issue{"usd": {Issuer: alice.Address(), Cap: chain.MaxAmount}},
+				Application: &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{put, putVital, payments.Pay}},
+			})
+			launch := n.NewLedger("usd")
+			launch.StateTerms.LimitMiB = 1
+			usd := n.LaunchAs(launch)
+			failureOf := func(sent *ledgertest.Sent) string {
+				n.RunUntil(chain.Minute, func() bool { return sent.Height > 0 })
+				return sent.Failure
+			}
+			for i := range senders {
+				usd.Send("bob", payTo(ledgertest.Address(strconv.Itoa(i)), 1))
+			}
+			usd.Send("bob", put.With(blob{0, 1}))
+			usd.Send("bob", putVital.With(blob{1, 1 << 19}))
+			require.Empty(t, failureOf(usd.Send("bob", putVital.With(blob{2, 1<<19 - senders*90}))))
+			require.Equal(t, "state_full", failureOf(usd.Send("bob", put.With(blob{3, 1}))))
+
+			var last *ledgertest.Sent
+			for i := range senders {
+				switch name := strconv.Itoa(i); guard {
+				case "freeze":
+					last = usd.Send("alice", app.Freeze.With(app.Freezing{Account: ledgertest.Address(name), Frozen: true}))
+				case "replace":
+					last = usd.Send(name, replace)
+				default:
+					intent := app.Intent{Operations: []chain.Operation{replace}}
+					last = usd.Send(name, app.Propose.With(app.Proposing{Account: ledgertest.Address(name), Intent: intent, Until: n.Now.Add(chain.Hour)}))
+				}
+			}
+			require.Equal(t, guard != "propose", failureOf(last) == "")
+			for grown := (blob{0, 1}); grown.Bytes < 600; grown.Bytes += 60 {
+				require.Empty(t, failureOf(usd.Send("bob", put.With(grown))))
+			}
+			require.Equal(t, "state_full", failureOf(usd.Send("bob", put.With(blob{3, 1}))))
+		})
 	}
 }

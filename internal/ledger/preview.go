@@ -41,11 +41,13 @@ func Preview(rules Rules, state app.Reader, s Setting, tx *chain.Tx) (*Forecast,
 	head := &Head{Domain: s.Moment.Domain, Rules: s.Moment.Rules, Room: s.Room}
 	head.Terms, head.LeaseEnd = s.Terms, s.LeaseEnd
 	x := &execution{Machine: &Machine{rules: rules, head: head}, head: head, rules: rules, room: s.Room}
+	store := newOverlay(state)
+	x.own = app.NewRun(store).Context(namespace, s.Moment)
 	namespace := ConsumerNamespace
 	if rules.Role != nil {
 		namespace = rules.Role.Namespace()
 	}
-	x.run = app.NewRun(newOverlay(state)).Serve(rules.Application)
+	x.run = app.NewRun(store).Serve(rules.Application)
 	x.app, x.role = x.run.Context(app.Namespace, s.Moment), &Block{Context: x.run.Context(namespace, s.Moment)}
 	if !x.withinLease() {
 		return nil, ErrPastLease

@@ -69,14 +69,42 @@ func (r Room) within(rules uint32) Room {
 // A sixteenth beyond the limit is kept for what lets a full ledger run on: changes that add less than
 // an entry, such as a price put on an item, and the application's EveryBlock.
 func (x *execution) fit(growth int64, useReserve bool) error {
-	limit := x.room.Limit()
-	if useReserve {
-		limit += limit / 16
+	if growth <= 0 || x.overLimit() == 0 || useReserve && x.isOverByAtMost(x.room.reserve()) {
+		return nil
 	}
-	if limit > 0 && growth > 0 && int64(x.room.Size)+x.run.Growth() > int64(limit) {
-		return app.ErrStateFull
+	return app.ErrStateFull
+}
+
+func (r Room) reserve() uint64 { return r.Limit() / 16 }
+
+// overLimit returns by how much the state is larger than its limit, if it has one.
+func (x *execution) overLimit() uint64 {
+	if x.room.Limit() == 0 {
+		return 0
 	}
-	return nil
+	return uint64(max(0, int64(x.room.Size)+x.run.Growth()-int64(x.room.Limit())))
+}
+
+// guardBytesCell has what freezes and first replacements of keys have added beyond the limit. Those bound themselves,
+// but can be far larger than the reserve, so they use up nobody else's room.
+var guardBytesCell = app.NewCell[uint64]("guard-bytes")
+
+func isGuard(kind string) bool { return kind == app.Freeze.Kind() || kind == app.SetKeys.Kind() }
+
+// countGuards takes what those operations have added in a transaction that has succeeded.
+func (x *execution) countGuards(growth int64) {
+	if growth <= 0 || x.role.Rules < chain.GuardedRules || x.app.HasWaivedVital() {
+		return
+	}
+	if beyond := min(uint64(growth), x.overLimit()); beyond > 0 {
+		guardBytesCell.Set(x.own, guardBytesCell.Get(x.own)+beyond)
+	}
+}
+
+// isOverByAtMost reports whether the state, less the guards' bytes, is within so much of its limit.
+func (x *execution) isOverByAtMost(allowance uint64) bool {
+	over := x.overLimit()
+	return over <= allowance || x.role.Rules >= chain.GuardedRules && over <= allowance+guardBytesCell.Get(x.own)
 }
 
 // chargeGrowth holds what a transaction has added to the limit and the price.

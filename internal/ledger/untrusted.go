@@ -23,8 +23,7 @@ func (x *execution) mostWork() uint64 {
 
 // fitVital ends a module's vital growth at a quarter over the limit. Harbor's own vital operations bound themselves.
 func (x *execution) fitVital(tx *chain.Tx) error {
-	limit := x.room.Limit()
-	if !x.distrustsApplication() || int64(x.room.Size)+x.run.Growth() <= int64(limit+limit/4) {
+	if !x.distrustsApplication() || x.isOverByAtMost(x.room.Limit()/4) {
 		return nil
 	}
 	for _, operation := range tx.Operations {

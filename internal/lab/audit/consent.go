@@ -25,7 +25,12 @@ type consent struct {
 type control struct {
 	app.Keychain
 	sessions  map[chain.Address]*leave
-	proposals map[uint64]*app.Proposal
+	proposals map[uint64]*openProposal
+}
+
+type openProposal struct {
+	app.Proposal
+	triedBy []chain.Address
 }
 
 // A leave is a session, with what it has left of each asset.
@@ -39,7 +44,7 @@ func newConsent(first *statement) *consent {
 }
 
 func newControl(keychain app.Keychain) *control {
-	return &control{keychain, map[chain.Address]*leave{}, map[uint64]*app.Proposal{}}
+	return &control{keychain, map[chain.Address]*leave{}, map[uint64]*openProposal{}}
 }
 
 func (c *consent) of(account chain.Address) *control {
@@ -51,7 +56,7 @@ func (c *consent) of(account chain.Address) *control {
 			c.grant(account, session, c.currency)
 		}
 		for _, proposal := range first.Proposals {
-			c.accounts[account].proposals[proposal.Number] = &proposal
+			c.accounts[account].proposals[proposal.Number] = &openProposal{Proposal: proposal}
 		}
 	}
 	return c.accounts[account]
@@ -69,21 +74,57 @@ func (c *consent) grant(account chain.Address, session app.Session, ledger chain
 	c.of(account).sessions[session.Key] = granted
 }
 
-// mayKeepProposal has the failures that can come from what the last signer chose, and not from what was proposed.
-var mayKeepProposal = map[string]bool{
-	app.FailureCode(app.ErrAfterFailed): true, app.FailureCode(app.ErrStateCost): true, app.FailureCode(app.ErrStateFull): true,
-	app.FailureCode(app.ErrInsufficientFunds): true, app.FailureCode(app.ErrOverBudget): true,
+// mayKeepProposal reports whether a failure can have come from what the last signer chose, and not from what was proposed.
+func mayKeepProposal(tx *chain.Tx, result chain.Result) bool {
+	var charged uint64
+	for _, event := range result.Events {
+		charged += event.Amount
+	}
+	// Nobody is asked for the price of new state unless the highest fee leaves room for it.
+	mayOwePrice := tx.MaxFee > charged
+	switch result.Failure {
+	case app.FailureCode(app.ErrAfterFailed):
+		return tx.After != nil
+	case app.FailureCode(app.ErrStateCost), app.FailureCode(app.ErrStateFull):
+		return true
+	case app.FailureCode(app.ErrInsufficientFunds):
+		return mayOwePrice
+	case app.FailureCode(app.ErrOverBudget):
+		return mayOwePrice && tx.Payer != nil
+	}
+	return false
+}
+
+// followTry allows each key one try at a proposal, and earlier rules one in all.
+func (c *consent) followTry(rules uint32, tx *chain.Tx, result chain.Result) error {
+	open := c.of(tx.Sender).proposals
+	proposal := open[tx.Proposal]
+	if proposal == nil {
+		return fmt.Errorf("it is no open proposal of %v", tx.Sender)
+	}
+	for _, key := range tx.Keys(chain.AsSender) {
+		if slices.Contains(proposal.triedBy, key) {
+			return fmt.Errorf("%v has tried that proposal before", key)
+		}
+		proposal.triedBy = append(proposal.triedBy, key)
+	}
+	if rules < chain.GuardedRules || !mayKeepProposal(tx, result) {
+		delete(open, tx.Proposal)
+	}
+	return nil
 }
 
 func (c *consent) check(b *block) error {
 	for i, tx := range b.txs {
 		if tx.Seals != nil || c.accounts[tx.Sender] != nil || app.HasKeychain(c.first.balances.view, tx.Sender) {
-			if err := c.judge(b.Time, tx, b.results[i].Events); err != nil {
+			if err := c.judge(b, tx, b.results[i].Events); err != nil {
 				return fmt.Errorf("transaction %v: %w", tx.ID, err)
 			}
 		}
-		if tx.Proposal != 0 && !mayKeepProposal[b.results[i].Failure] {
-			delete(c.of(tx.Sender).proposals, tx.Proposal)
+		if tx.Proposal != 0 {
+			if err := c.followTry(b.rules, tx, b.results[i]); err != nil {
+				return fmt.Errorf("transaction %v: %w", tx.ID, err)
+			}
 		}
 		if err := c.follow(tx, b.results[i].Events); err != nil {
 			return fmt.Errorf("transaction %v: %w", tx.ID, err)
@@ -93,7 +134,7 @@ func (c *consent) check(b *block) error {
 	return nil
 }
 
-func (c *consent) judge(at chain.Time, tx *chain.Tx, events []chain.Event) error {
+func (c *consent) judge(b *block, tx *chain.Tx, events []chain.Event) error {
 	if len(chain.VerifyTxs([]*chain.Tx{tx})) > 0 {
 		return errors.New("it has a bad signature")
 	}
@@ -101,16 +142,17 @@ func (c *consent) judge(at chain.Time, tx *chain.Tx, events []chain.Event) error
 		held, keys := c.of(account), tx.Keys(chain.Party(party))
 		if account == tx.Sender && tx.Proposal != 0 {
 			proposal := held.proposals[tx.Proposal]
-			if proposal == nil || proposal.Until < at || proposal.Intent != hashOfIntent(app.Intent{Operations: tx.Operations, Memo: tx.Memo}) {
+			if proposal == nil || proposal.Until < b.Time || proposal.Intent != hashOfIntent(app.Intent{Operations: tx.Operations, Memo: tx.Memo}) {
 				return fmt.Errorf("it is no open proposal of %v", account)
 			}
 			keys = append(keys, proposal.Approvals...)
 		}
 		consenting := slices.DeleteFunc(slices.Clone(held.Keys), func(key chain.Address) bool { return !slices.Contains(keys, key) })
-		if len(consenting) >= max(int(held.Threshold), 1) || slices.Equal(consenting, []chain.Address{account}) && onlyApproves(tx, account, events) {
+		isFirstKey := slices.Equal(consenting, []chain.Address{account})
+		if len(consenting) >= max(int(held.Threshold), 1) || b.rules >= chain.GuardedRules && isFirstKey && onlyApproves(tx, account, events) {
 			continue
 		}
-		if len(keys) != 1 || !held.sessions[keys[0]].allows(at, tx, account) {
+		if len(keys) != 1 || !held.sessions[keys[0]].allows(b.Time, tx, account) {
 			return fmt.Errorf("it lacks the consent of %v", account)
 		}
 		if !c.isWithinBudget(held.sessions[keys[0]], tx, account, events) {
@@ -124,7 +166,7 @@ func (c *consent) judge(at chain.Time, tx *chain.Tx, events []chain.Event) error
 func onlyApproves(tx *chain.Tx, account chain.Address, events []chain.Event) bool {
 	doesMore := func(o chain.Operation) bool { return o.Kind != app.Propose.Kind() && o.Kind != app.Approve.Kind() }
 	isFree := tx.FeePayer() != account || !slices.ContainsFunc(events, func(e chain.Event) bool { return e.Amount > 0 })
-	return account == tx.Sender && isFree && !slices.ContainsFunc(tx.Operations, doesMore)
+	return account == tx.Sender && tx.Proposal == 0 && isFree && !slices.ContainsFunc(tx.Operations, doesMore)
 }
 
 func hashOfIntent(intent app.Intent) chain.Hash { return sha256.Sum256(codec.Encode(&intent)) }
@@ -204,7 +246,7 @@ func (c *consent) apply(tx *chain.Tx, operation chain.Operation, event chain.Eve
 	case app.Propose.Kind():
 		p := argumentsOf[app.Proposing](operation)
 		number, _ := strconv.ParseUint(event.Subject, 10, 64) // With a bad one, the proposal counts for nothing.
-		c.of(p.Account).proposals[number] = &app.Proposal{Intent: hashOfIntent(p.Intent), Until: p.Until, Approvals: []chain.Address{tx.Sender}}
+		c.of(p.Account).proposals[number] = &openProposal{Proposal: app.Proposal{Intent: hashOfIntent(p.Intent), Until: p.Until, Approvals: []chain.Address{tx.Sender}}}
 	case app.Approve.Kind():
 		approval := argumentsOf[app.Approval](operation)
 		if p := c.of(approval.Account).proposals[approval.Number]; p != nil && approval.Withdraw {

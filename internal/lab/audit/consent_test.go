@@ -1,14 +1,17 @@
 package audit
 
 import (
+	"cmp"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harbor/app"
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/storage/state"
 )
 
 var consentForgeries = []forgery{
@@ -66,5 +69,58 @@ func TestNoAccountActsOrPaysWithoutItsKeys(t *testing.T) {
 		}
 		_, err := r.audit()
 		require.ErrorContains(t, err, forgery.want)
+	}
+}
+
+func TestOnlyWhatVersion6AllowsPassesForAProposal(t *testing.T) {
+	r := found(t, ledgertest.Config{Consumers: []string{"quill"}})
+	r.net.Run(5 * chain.Second)
+	quill, bob := r.net.Consumer("quill"), ledgertest.Address("bob")
+	pay := []chain.Operation{payments.Pay.With(payments.Payment{To: ledgertest.Address("dave"), Amount: 5})}
+	quill.Send("bob", app.SetKeys.With(ledgertest.Keychain(2, "alice", "bob", "carol")))
+	propose := app.Propose.With(app.Proposing{Account: bob, Intent: app.Intent{Operations: pay}, Until: r.net.Now.Add(chain.Minute)})
+	proposal := quill.Draft(bob, chain.TxBody{Operations: []chain.Operation{propose}, Payer: new(ledgertest.Address("alice"))})
+	proposed := quill.Pool(ledgertest.Seal(ledgertest.Seal(proposal, chain.AsSender, "bob"), chain.AsPayer, "alice"))
+	failed := quill.Send("alice", app.Revoke.With(app.Revocation{})).Tx.ID
+	try := func(key string, after *chain.TxID) *chain.Tx {
+		return ledgertest.Seal(quill.Draft(bob, chain.TxBody{Operations: pay, Proposal: 1, After: after}), chain.AsSender, key)
+	}
+	r.net.Step()
+	spoiled := quill.Pool(try("alice", &failed))
+	r.net.Step()
+	done := quill.Pool(try("carol", nil))
+	r.net.Run(5 * chain.Second)
+	require.NotZero(t, done.Height)
+	r.take(t)
+	_, err := r.audit()
+	require.NoError(t, err)
+
+	failsAtHighestFee := func(failure error) func(*block) {
+		return func(b *block) {
+			b.results[0].Failure, b.results[0].Events = app.FailureCode(failure), []chain.Event{{Kind: chain.EventFee, From: bob, Amount: b.txs[0].MaxFee}}
+		}
+	}
+	for _, forgery := range []struct {
+		want   string
+		height uint64
+		forge  func(*block)
+	}{
+		{"no open proposal", spoiled.Height, failsAtHighestFee(app.ErrInsufficientFunds)},
+		{"no open proposal", spoiled.Height, failsAtHighestFee(app.ErrOverBudget)},
+		{"no open proposal", spoiled.Height, func(b *block) { b.rules = chain.ProvenRules }},
+		{"lacks the consent", proposed.Height, func(b *block) { b.rules = chain.ProvenRules }},
+		{"has tried", done.Height, func(b *block) { b.txs[0] = try("alice", nil) }},
+	} {
+		r.take(t)
+		view := app.NewUnmeteredView(state.New().Pin(), app.Namespace, app.Moment{Rules: chain.GuardedRules})
+		checker := newConsent(&statement{balances: balances{view: view}})
+		var found error
+		for _, b := range r.ledgers["quill"].all {
+			if b.rules = chain.GuardedRules; b.Height == forgery.height {
+				forgery.forge(b)
+			}
+			found = cmp.Or(found, checker.check(b))
+		}
+		assert.ErrorContains(t, found, forgery.want)
 	}
 }
