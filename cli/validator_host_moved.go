@@ -84,7 +84,8 @@ since their disks may have been rolled back. Run this command if yours was not.
 
 --forget is the last resort for a ledger that cannot go on otherwise, because its record is lost
 or its newest blocks are gone everywhere. The validator then signs there as if it never had.
-It refuses if another ledger has read a block that this validator lacks.
+It refuses if another ledger has read a block that this validator lacks, or cannot be asked.
+So start the validator first, and forget the provider before any consumer.
 If only the block that is being voted on is gone, "harbor ` + group + ` abandon" is safer.
 
 Founders whose homes were made before release 0.4.0 each need "--forget provider" to start

@@ -112,11 +112,11 @@ func (p *program) checkAbandon(ctx context.Context, r *records, genesis *chain.G
 	return fmt.Errorf("%s; bring its nodes back, or pass --force", read.doubt(genesis))
 }
 
-// checkForget only warns of a ledger that cannot be asked, since that may be waiting for the same command.
+// checkForget lets a validator forget a ledger if it holds every block that the others have read.
 func (p *program) checkForget(ctx context.Context, r *records, genesis *chain.Genesis) error {
 	read, err := p.readersOf(ctx, r, genesis)
-	if len(read.unknown) > 0 {
-		p.Progress("Note that %s.", read.doubt(genesis))
+	if err == nil && len(read.unknown) > 0 {
+		return fmt.Errorf("%s; start the validator, and get the provider going before any consumer, or pass --force", read.doubt(genesis))
 	}
 	if err != nil || len(read.beyond(0)) == 0 {
 		return err

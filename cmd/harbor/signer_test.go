@@ -104,6 +104,8 @@ func TestBlocksThatAnotherLedgerHasReadAreGivenUpOnlyByForce(t *testing.T) {
 		s.awaitWork("v0")
 	}
 	s.run("harbor validator hold")
+	s.refused("harbor validator moved --forget provider", "quill cannot be asked")
+	s.refused("harbor validator moved --forget quill", "provider cannot be asked")
 	abandon := fmt.Sprint("harbor validator abandon provider ", signed.Inspect(v0, chain.ProviderID).Position.Height)
 	s.refused(abandon, "quill cannot be asked")
 	s.run(abandon + " --force")

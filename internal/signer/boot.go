@@ -32,6 +32,9 @@ func IsUnsure(folder, boot string) bool {
 // Doubt makes S7 apply to a record of which nobody knows in which boot it was last written.
 func Doubt(folder disk.FS) error { return markBoot(folder, unknownBoot) }
 
+// Vouch says that a record is the newest in this boot. Left to the next signer, that would be missing from a snapshot taken meanwhile.
+func Vouch(folder disk.FS, boot string) error { return markBoot(folder, boot) }
+
 // markBoot replaces the marks of all other boots. Given none, it leaves the next signer to mark its own.
 func markBoot(folder disk.FS, boot string) error {
 	if boot != "" {

@@ -47,9 +47,12 @@ func peek(folder string) (*state, record, error) {
 	return found, last, errors.Join(err, file.Close())
 }
 
+// HasRecord takes the names in a folder.
+func HasRecord(names []string) bool { return slices.Contains(names, recordName) }
+
 // Create leaves the record of keys that have never signed on the ledger, unless there is a record already.
 func Create(folder disk.FS, keys ...chain.PublicKey) error {
-	if names, err := folder.List(); err != nil || slices.Contains(names, recordName) {
+	if names, err := folder.List(); err != nil || HasRecord(names) {
 		return err
 	}
 	begun := blank()

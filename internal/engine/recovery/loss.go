@@ -69,9 +69,8 @@ func (r *Recovery) OnFinal(number uint64) {
 // validators of h may have nothing left to lose. It keeps the signer up to date with both that and the set.
 // It reports, once, that peers must be told that R4 has ended.
 func (r *Recovery) Settle(h *height.Height, doubted bool) (mustTell bool) {
-	// A retired ledger takes no more votes, and its validators need never return.
-	if restart := r.Seat.Restart; restart.IsUnsure() && (r.Seat.Retired() || restart.IsWitnessed(r.Seat.Position(h).Height, h.Set)) {
-		restart.Reassure()
+	if r.Seat.Restart.IsUnsure() && r.rulesOutRollback(h) {
+		r.Seat.Restart.Reassure()
 	}
 	if r.Seat.Restart.HasLostData() && r.Seat.Position(h) == h.Round.Position && !doubted {
 		// The set of an old block may have wiped its disks too, and would clear anything.
@@ -100,6 +99,9 @@ func (r *Recovery) Problem(h *height.Height, stalled, caughtUp bool) string {
 		return r.standbyProblem(h, caughtUp)
 	}
 	hasWaited := stalled || h.Parent.Time > r.startTime.Add(chain.DurationOf(pace.StalledAfter))
+	if r.Seat.Restart.IsUnsure() && hasWaited {
+		return r.rebootProblem(h)
+	}
 	if !r.Seat.Restart.HasLostData() || !hasWaited || !r.Seat.TakesPart(h) {
 		return ""
 	}
@@ -111,9 +113,6 @@ func (r *Recovery) Problem(h *height.Height, stalled, caughtUp bool) string {
 			wiped = append(wiped, member.Name)
 		}
 	}
-	if r.Seat.Restart.IsUnsure() {
-		return rebootProblem(silent)
-	}
 	problem := "this validator's " + LostRecord + ", so it signs only once over two thirds of the other validators' power has answered it"
 	if len(silent) > 0 {
 		problem += " (no answer from " + strings.Join(silent, ", ") + ")"
@@ -123,14 +122,6 @@ func (r *Recovery) Problem(h *height.Height, stalled, caughtUp bool) string {
 		problem += " (these have lost theirs too: " + strings.Join(wiped, ", ") + ")"
 	}
 	return problem + "; if that can never be, see `harbor validator moved --help`"
-}
-
-func rebootProblem(silent []string) string {
-	if len(silent) == 0 {
-		return ""
-	}
-	return "most validators' machines have restarted, and cannot tell that from a rolled-back disk, so this one waits for those who may hold later blocks (" +
-		strings.Join(silent, ", ") + "); if this disk was not rolled back, `harbor validator moved` ends the wait"
 }
 
 // LostRecord is part of each problem that comes from a record in doubt.

@@ -14,6 +14,7 @@ package recovery
 
 import (
 	"slices"
+	"time"
 
 	"harbor/chain"
 	"harbor/internal/consensus"
@@ -32,7 +33,8 @@ type Recovery struct {
 	// Nonce is drawn at random for each start.
 	Nonce chain.Hash
 
-	startTime chain.Time
+	startTime   chain.Time
+	startUptime time.Duration
 	// accountedFor is the newest block that the node started with, or got under R4. Its votes up to there show nothing new.
 	accountedFor uint64
 	// votedAt holds, for each key, the newest of its votes that the node started with, or that it had lost and has fetched.
@@ -41,6 +43,8 @@ type Recovery struct {
 	caughtAt map[chain.PublicKey]uint64
 	// newest is the last block that R9 has looked at.
 	newest *ledger.Head
+	// hasAwaitedNewcomers means that validators whom the disk does not know have had time to dial.
+	hasAwaitedNewcomers bool
 	// toldLoss means that some peers take this node to have lost its data.
 	toldLoss bool
 	rollCall rollCall
@@ -49,7 +53,7 @@ type Recovery struct {
 
 // Start takes the time of the node's start.
 func (r *Recovery) Start(at chain.Time) {
-	r.startTime, r.accountedFor = at, r.Seat.Blocks.Last()
+	r.startTime, r.startUptime, r.accountedFor = at, r.Uptime(), r.Seat.Blocks.Last()
 	r.recallVotes()
 	if r.Seat.Pen.IsUnsure() {
 		r.Seat.Restart.Doubt()

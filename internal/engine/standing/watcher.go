@@ -190,6 +190,10 @@ func (w *Watcher) Inquire(h *height.Height, alarm *pace.Alarm) peerset.Audience 
 
 // Prove keeps CaughtUp up to date, sends the echoes that readers need, and ends their waits.
 func (w *Watcher) Prove(h *height.Height, alarm *pace.Alarm) {
+	if w.Recovery.EndsWaitForNewcomers(alarm) {
+		w.Weigh(h)
+		alarm.Set(alarm.Now) // The voter has had its turn.
+	}
 	for _, p := range w.proof.Watch(h.Number, w.Seat.HandsOver(h), alarm) {
 		w.Out.Send(outbox.Control, peerset.To(p), p.Echo(alarm.Now))
 	}

@@ -88,7 +88,12 @@ func Inspect(h home.Home, id chain.LedgerID) signer.Status {
 
 // Begin starts the record of a ledger on which a key has never signed, unless there is one.
 func Begin(h home.Home, id chain.LedgerID, key chain.PublicKey) error {
-	return change(h, id, func(folder disk.FS) error { return signer.Create(folder, key) })
+	return change(h, id, func(folder disk.FS) error {
+		if names, err := folder.List(); err != nil || signer.HasRecord(names) {
+			return err
+		}
+		return vouchAfter(folder, signer.Create(folder, key))
+	})
 }
 
 // IsCopy reports whether ConfirmMove would change anything.
@@ -106,7 +111,7 @@ func (l Ledger) ConfirmMove() error {
 
 // ConfirmMove takes the operator's word that a copied record is the newest, and that the original will never be used again.
 func ConfirmMove(h home.Home, id chain.LedgerID) error {
-	return change(h, id, func(folder disk.FS) error { return signer.Consent(folder, false) })
+	return change(h, id, func(folder disk.FS) error { return vouchAfter(folder, signer.Consent(folder, false)) })
 }
 
 // Forget lets a validator sign as if it had never done so on a ledger, which may fork it.
@@ -119,7 +124,15 @@ func (l Ledger) Forget() error {
 	if err != nil {
 		return err
 	}
-	return change(l.Home, l.Genesis.Ledger, signer.Forget)
+	return change(l.Home, l.Genesis.Ledger, func(folder disk.FS) error { return vouchAfter(folder, signer.Forget(folder)) })
+}
+
+// vouchAfter marks the present boot, unless the change that made the record the newest has failed.
+func vouchAfter(folder disk.FS, failure error) error {
+	if failure != nil {
+		return failure
+	}
+	return signer.Vouch(folder, presentBoot())
 }
 
 func change(h home.Home, id chain.LedgerID, apply func(disk.FS) error) error {

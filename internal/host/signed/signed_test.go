@@ -72,3 +72,24 @@ func TestARecordFromAnotherBootIsUnsureUntilItsOperatorOrItsNodeSaysOtherwise(t 
 		require.False(t, recall(t, provider).Standing.Lost || provider.IsCopy())
 	}
 }
+
+func TestARecordThatNoSignerHasOpenedSinceACommandIsUnsureAfterAReboot(t *testing.T) {
+	if presentBoot() == "" {
+		t.Skip("this system does not name its boots")
+	}
+	begin := func(l Ledger) error { return Begin(l.Home, chain.ProviderID, ownKey.Public()) }
+	for name, command := range map[string]func(Ledger) error{"init": begin, "moved": Ledger.ConfirmMove, "forget": Ledger.Forget} {
+		t.Run(name, func(t *testing.T) {
+			provider := ledgerIn(t, home.Home(t.TempDir()), chain.ProviderID, 0)
+			folder := Folder(provider.Home, chain.ProviderID)
+			require.NoError(t, os.Mkdir(provider.Home.Path("genesis"), 0o700))
+			require.NoError(t, command(provider))
+			require.False(t, signer.IsUnsure(folder, presentBoot()))
+			require.True(t, signer.IsUnsure(folder, "next"))
+
+			require.NoError(t, change(provider.Home, chain.ProviderID, signer.Doubt))
+			require.NoError(t, begin(provider))
+			require.True(t, signer.IsUnsure(folder, presentBoot()), "a new key says nothing of an old record")
+		})
+	}
+}

@@ -1,0 +1,90 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/knownbug"
+	"harbor/internal/signer"
+	"harbor/internal/storage/disk/memdisk"
+)
+
+func (c *cluster) rebootAll(meanwhile func()) {
+	c.restartAll(func() {
+		meanwhile()
+		for _, m := range c.members {
+			require.NoError(c.t, signer.Doubt(m.disk))
+		}
+	})
+}
+
+func TestRebootedValidatorsCloseNoLedgerWhileAnAbsentOneMayHoldLaterBlocks(t *testing.T) {
+	c := newCluster(t, 4)
+	last := c.members[0].Head().Hash
+	c.rebootAll(func() { c.retired = true })
+	present, absent := c.members[:3], c.members[3]
+	for _, m := range present {
+		c.unlink(m, absent)
+	}
+	require.Equal(t, map[chain.Hash]int{last: 0}, c.closers(present...))
+	require.Contains(t, present[0].Status().Problem, "(v3); if this disk was not rolled back")
+
+	for _, m := range present {
+		c.link(m, absent)
+	}
+	require.Equal(t, map[chain.Hash]int{last: 4}, c.closers(c.members...))
+}
+
+func TestRebootedValidatorsAbandonABlockThatOneSignerHasPassed(t *testing.T) {
+	c := newCluster(t, 4)
+	lock := c.untilLocked()
+	c.loseVotedBlocks(c.members)
+	c.rebootAll(func() {
+		require.NoError(t, signer.Import(c.members[3].disk, &signer.Memory{Position: chain.Position{Height: lock.Height + 1}}))
+	})
+	c.pass(time.Minute)
+	problem := c.members[0].Status().Problem
+	c.restartAll(func() {
+		for _, m := range c.members {
+			require.NoError(t, signer.Abandon(m.disk, lock.Height))
+		}
+	})
+	c.reach(lock.Height + 3)
+	require.Contains(t, problem, "validator abandon")
+}
+
+// rollBackFounder returns a block that a peer holds, and the one that a lone validator has in its place once it has
+// been rolled back. That peer dials it after 3 s, or never.
+func rollBackFounder(t *testing.T, isDialled bool) (saved, held chain.Hash) {
+	c := newCluster(t, 1)
+	var snapshot *memdisk.Disk
+	c.restartAll(func() { snapshot = c.members[0].disk.Clone() })
+	founder, newcomer := c.members[0], c.start()
+	c.link(founder, newcomer)
+	c.reach(8)
+	last := newcomer.Head()
+	c.unlink(founder, newcomer)
+
+	c.members, founder.disk = c.members[:1], snapshot
+	c.rebootAll(func() {})
+	founder, c.members = c.members[0], append(c.members, newcomer)
+	c.pass(3 * time.Second)
+	if isDialled {
+		c.link(founder, newcomer)
+	}
+	c.until(func() bool { return founder.Head().Height >= last.Height })
+	return last.Hash, must(founder.Blocks().Header(last.Height)).Header.Hash()
+}
+
+func TestARolledBackFounderWaitsToBeDialled(t *testing.T) {
+	saved, held := rollBackFounder(t, true)
+	require.Equal(t, saved, held)
+}
+
+func TestARolledBackFounderThatNobodyCanReachDoesNotFork(t *testing.T) {
+	saved, held := rollBackFounder(t, false)
+	knownbug.Expect(t, "founders-snapshot-forks", func(t require.TestingT) { require.Equal(t, saved, held) })
+}

@@ -1,0 +1,55 @@
+package recovery
+
+import (
+	"strings"
+
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/pace"
+)
+
+// rulesOutRollback ends R10. The validators of an ended ledger need never return, and no vote follows a closing.
+// Retirement alone is not enough, since a rolled-back validator would then close the ledger below a saved block.
+func (r *Recovery) rulesOutRollback(h *height.Height) bool {
+	return r.Seat.EndedBy(h.Parent.Height) || r.Seat.Signed().Closed != nil || r.Seat.Restart.IsWitnessed(r.levelHeight(h), h.Set) && !r.awaitsNewcomers(h)
+}
+
+// awaitsNewcomers holds back a validator that seems to be the only one. Any who joined after its disk's time are unknown
+// to it, but redial it within seconds. Their first block then holds a vote that puts it under R9.
+func (r *Recovery) awaitsNewcomers(h *height.Height) bool {
+	return h.Self >= 0 && len(h.Set.Members()) == 1 && !r.hasAwaitedNewcomers
+}
+
+// EndsWaitForNewcomers reports, once, that they have had their time. Settle must follow.
+func (r *Recovery) EndsWaitForNewcomers(alarm *pace.Alarm) bool {
+	if r.hasAwaitedNewcomers || !r.Seat.Restart.IsUnsure() {
+		return false
+	}
+	r.hasAwaitedNewcomers = alarm.Reached(r.startUptime + pace.StalledAfter)
+	return r.hasAwaitedNewcomers
+}
+
+// levelHeight is the last height from which a peer can answer without holding a block that this node lacks.
+func (r *Recovery) levelHeight(h *height.Height) uint64 {
+	own := r.Seat.Position(h).Height
+	if r.Seat.Signed().Abandoned == own { // A signer may have passed that block, but nobody holds it.
+		return own + 1
+	}
+	return own
+}
+
+// rebootProblem names those for whom R10 waits.
+func (r *Recovery) rebootProblem(h *height.Height) string {
+	// One that has only passed a lost block is better explained by LostBlockProblem.
+	lacksBlock := r.LostBlockProblem(h, nil) != ""
+	var awaited []string
+	for _, member := range h.Set.Members() {
+		if answer, answered := r.Seat.Restart.AnswerOf(member.Key); !answered || answer.Height > r.levelHeight(h) && !lacksBlock {
+			awaited = append(awaited, member.Name)
+		}
+	}
+	if len(awaited) == 0 || r.Seat.EndedBy(h.Parent.Height) || !r.Seat.TakesPart(h) && !r.Seat.Retired() {
+		return ""
+	}
+	return "most validators' machines have restarted, and cannot tell that from a rolled-back disk, so this one waits for those who may hold later blocks (" +
+		strings.Join(awaited, ", ") + "); if this disk was not rolled back, `harbor validator moved` ends the wait"
+}
