@@ -29,3 +29,5 @@ Nothing while no handler is stuck. A handler that takes over ten seconds and wou
 
 What remains is the same as for a recursion, and is in the known issues. The transaction pays nothing, and each newly signed one stops the ledger for ten seconds or more.
 A loop in `EveryBlock` or `OnArrival` stops it for good. Checking in a child process was not tried.
+
+**Open.** `bugs/run native-handler-stops-ledger` shows it, and is expected to fail.

@@ -9,3 +9,5 @@
 **Cause.** `Control.CheckPrograms` runs each program confined, but judges only those that have answered.
 
 **The likely fix** is to refuse when the program of a running node fails. It has not been tried.
+
+**Open.** `bugs/run restart-passes-unconfinable-program` shows it, and is expected to fail.
