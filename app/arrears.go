@@ -42,6 +42,7 @@ func proclaimWithArrears(bank *Context, h herald) {
 	if len(h.Destinations) == 0 {
 		return
 	}
+	beginTiming(bank)
 	pause, _ := newestRuling.Get(bank, everyone)
 	var due []*errand
 	for i := range h.Destinations {

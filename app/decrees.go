@@ -60,10 +60,10 @@ func (h *herald) find(id chain.LedgerID) int {
 }
 
 func rule(bank *Context, account chain.Address, isBanned bool) {
+	timeBan(bank, account, isBanned)
 	if !(Ban{bank.Currency(), account}).set(bank, isBanned) {
 		return
 	}
-	timeBan(bank, account, isBanned)
 	if earlier, found := newestRuling.Get(bank, account); found {
 		rulings.Delete(bank, earlier)
 	}

@@ -136,7 +136,7 @@ var Freeze = NewOperation("harbor-freeze", asIssuer(func(c *Context, f Freezing)
 	if c.Rules >= chain.GuardedRules && f.Frozen && isOwn != nil && !IsUnopened(&c.View, f.Account) && isOwn(&c.View, f.Account) {
 		return ErrNotAllowed.Because("%v is the application's own account; pause the currency instead", f.Account)
 	}
-	if c.Rules < chain.GuardedRules || heraldCell.Get(c.bank()).Rulings >= vitalRulings {
+	if c.Rules >= chain.GuardedRules && heraldCell.Get(c.bank()).Rulings >= vitalRulings {
 		c.WaiveVital()
 	}
 	rule(c.bank(), f.Account, f.Frozen)

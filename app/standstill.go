@@ -10,8 +10,26 @@ type stopwatch struct {
 	Started chain.Time
 }
 
-// stopwatches are kept from version 6 of the rules.
-var stopwatches = NewMap[chain.Address, stopwatch]("stopwatch")
+var (
+	// stopwatches are kept from version 6 of the rules, whose first block on an issuer's ledger was at timedSince.
+	stopwatches = NewMap[chain.Address, stopwatch]("stopwatch")
+	timedSince  = NewCell[chain.Time]("timed-since")
+)
+
+func beginTiming(bank *Context) {
+	if timedSince.Get(bank) == 0 {
+		timedSince.Set(bank, bank.Time)
+	}
+}
+
+// stopwatchOf times a ban from before version 6 from the move on.
+func stopwatchOf(bank *View, account chain.Address) stopwatch {
+	s, found := stopwatches.Get(bank, account)
+	if !found && bans.Has(bank, Ban{bank.Currency(), account}) {
+		s.Started = timedSince.Get(bank)
+	}
+	return s
+}
 
 func (s stopwatch) at(now chain.Time) chain.Duration {
 	if s.Started == 0 {
@@ -22,21 +40,20 @@ func (s stopwatch) at(now chain.Time) chain.Duration {
 
 // pausedFor returns how long pauses have lasted in all, and the time less that.
 func pausedFor(bank *View) (chain.Duration, chain.Time) {
-	pauses, _ := stopwatches.Get(bank, everyone)
-	total := pauses.at(bank.Time)
+	total := stopwatchOf(bank, everyone).at(bank.Time)
 	return total, chain.Time(bank.Time.Since(chain.Time(total)))
 }
 
+// timeBan comes before the ban itself changes.
 func timeBan(bank *Context, account chain.Address, isBanned bool) {
-	if bank.Rules < chain.GuardedRules {
+	if bank.Rules < chain.GuardedRules || bans.Has(bank, Ban{bank.Currency(), account}) == isBanned {
 		return
 	}
 	now := bank.Time
 	if account != everyone {
 		_, now = pausedFor(&bank.View)
 	}
-	before, _ := stopwatches.Get(bank, account)
-	after := stopwatch{Total: before.at(now)}
+	after := stopwatch{Total: stopwatchOf(&bank.View, account).at(now)}
 	if isBanned {
 		after.Started = now
 	}
@@ -51,6 +68,6 @@ func Standstill(v *View, account chain.Address) (isFrozen bool, total chain.Dura
 		return false, 0
 	}
 	paused, now := pausedFor(v.bank())
-	freezes, _ := stopwatches.Get(v.bank(), account)
+	freezes := stopwatchOf(v.bank(), account)
 	return bans.Has(v.bank(), Ban{v.Currency(), account}), paused + freezes.at(now)
 }

@@ -13,3 +13,4 @@ One script shows all five, 2 of 2 times. Its control leaves out each trigger, an
 | inspect-hides-proposed-payment | The manual | `tx inspect` shows a proposed payment's payee and amount only as bytes | `decodeOperations` does not go into `harbor-propose` |
 
 **Open.** `bugs/run commands-mislead-in-small-ways` shows it, and is expected to fail. No fix has been tried.
+The first two rows have since been fixed, though an officer's new key cannot give the last approval.

@@ -14,4 +14,4 @@ A time to repay after each ban was the other option. It needs a new period, and 
 
 **Cost.** One more entry for each account that was ever frozen, on the issuer's ledger, and one for each loan once there has been a pause.
 
-**Limits.** A ban that began under version 5 is not timed, though it still bars a frozen borrower's liquidation.
+**What it missed.** Testers then got round it by [freezing the pool](bug-frozen-pool-liquidates-all.md), with [a ban from version 5](bug-freeze-from-before-upgrade-accrues.md), and [on a copy](bug-copy-accrues-while-paused.md).

@@ -16,3 +16,5 @@ Found by an independent tester (a model).
 - Applying [rule R10](rebooted-validators.md) at every start would cover it. But two restarts of four would then stop a ledger while one validator is down.
 
 **Way round.** Delete `signed/` before starting such a backup.
+
+**Open.** `bugs/run linked-backup-before-move-forks` shows it, and is expected to fail.

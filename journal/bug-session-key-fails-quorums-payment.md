@@ -15,3 +15,5 @@
 | Have the quorum's body bar sessions, as by `harbor-expect-keys` | The likeliest cure. Both clients would have to add it to every transaction of an account that has sessions, also when signing offline, and it takes one of the 16 operations |
 
 **Until then.** Nothing is paid but the fee, and the receipt is true. Revoke the session, which it cannot prevent, and sign the payment again.
+
+**Open.** `bugs/run session-key-fails-quorums-payment` shows it, and is expected to fail.

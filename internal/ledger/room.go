@@ -112,7 +112,9 @@ func (x *execution) chargeGrowth(tx decodedTx, growth int64) error {
 	if growth <= 0 {
 		return nil
 	}
-	if !x.app.HasWaivedVital() && !slices.ContainsFunc(tx.steps, func(step app.Step) bool { return !step.IsVital() }) {
+	// A freeze is vital only from version 6 of the rules.
+	hasOrdinaryFreeze := x.role.Rules < chain.GuardedRules && slices.ContainsFunc(tx.Operations, func(o chain.Operation) bool { return o.Kind == app.Freeze.Kind() })
+	if !hasOrdinaryFreeze && !x.app.HasWaivedVital() && !slices.ContainsFunc(tx.steps, func(step app.Step) bool { return !step.IsVital() }) {
 		return x.fitVital(tx.Tx)
 	}
 	if err := x.fit(growth, growth < app.EntryOverhead); err != nil {

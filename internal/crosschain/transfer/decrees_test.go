@@ -138,3 +138,23 @@ func TestAFloodFromAFeePoolFillsOnlyItsOriginsShareOfAQueue(t *testing.T) {
 	w.Run(4 * chain.Second)
 	require.EqualValues(t, transfer.QueueRoom/2, w.line(w.quill.ID()).Sent)
 }
+
+func TestBansFromBeforeVersionSixAreTimedFromTheMove(t *testing.T) {
+	for _, order := range []func(bool) chain.Operation{pause, func(on bool) chain.Operation { return freeze(bob, on) }} {
+		w, usd := newCrowded(t, chain.ProvenRules)
+		w.must(usd, "alice", order(true))
+		usd.MoveTo = chain.GuardedRules
+		w.Run(30 * chain.Second)
+		w.must(usd, "alice", order(false))
+		usd.Read(app.Namespace, func(v *app.View) {
+			_, total := app.Standstill(v, bob)
+			require.Equal(t, 30*chain.Second, total)
+		})
+	}
+}
+
+// Blocks of release 0.4.0 must replay.
+func TestUnderVersionFiveAFreezeWaivesNothingThatAnApplicationCanSee(t *testing.T) {
+	w, usd := newCrowded(t, chain.ProvenRules)
+	w.must(usd, "alice", freeze(bob, true), failIfWaived.With(struct{}{}))
+}

@@ -34,9 +34,16 @@ var (
 	})
 )
 
+var failIfWaived = app.NewOperation("fail-if-waived", func(c *app.Context, _ struct{}) error {
+	if c.HasWaivedVital() {
+		return errUnwanted
+	}
+	return nil
+})
+
 // picky takes payments, and does with a transfer what its memo says.
 var picky = &app.Application{
-	Name: payments.Application.Name, Version: 1, Operations: []app.AnyOperation{payments.Pay, drain, forge, poseAsFees},
+	Name: payments.Application.Name, Version: 1, Operations: []app.AnyOperation{payments.Pay, drain, forge, poseAsFees, failIfWaived},
 	IsKeyless: func(_ *app.View, account chain.Address) bool { return account == escrow },
 	OnArrival: func(c *app.Context, t chain.Transfer) error {
 		switch t.Memo {

@@ -37,11 +37,11 @@ func TestNoFaultMakesEveryoneTalkToEveryone(t *testing.T) {
 			x.Stakes, x.Schedule = slices.Repeat([]int{1}, x.Validators), must(schedule.Parse("phase faults 14s\n"+c.faults))
 			s := x.sit(t, x.Schedule).sitting
 			require.Zero(t, s.open)
-			median := s.requireQuiet(t, c.onAverage)
+			checkWorstSecond := s.requireQuiet(t, c.onAverage)
 			if c.name == "cuts" {
-				knownbug.Expect(t, "cut-makes-many-talk", func(t require.TestingT) { require.LessOrEqual(t, median, byMost) })
+				knownbug.Expect(t, "cut-makes-many-talk", checkWorstSecond)
 			}
-			require.LessOrEqual(t, median, byMost)
+			checkWorstSecond(t)
 		})
 	}
 }
@@ -49,10 +49,10 @@ func TestNoFaultMakesEveryoneTalkToEveryone(t *testing.T) {
 // In its worst second most nodes may send byMost messages. Leaders and collectors may add so many to each peer.
 const byMost, toEach = 100, 6
 
-// requireQuiet returns what the median node sent in its worst second.
-func (s *sitting) requireQuiet(t *testing.T, onAverage int) (median int) {
+// requireQuiet checks the averages, and returns the check of the worst second.
+func (s *sitting) requireQuiet(t *testing.T, onAverage int) func(require.TestingT) {
 	period, nodes, peers := s.periods[0], s.world.nodes, len(s.world.validators)
-	var total, echoes, most int
+	var total, echoes, median, most int
 	for second := int(period.start.at / time.Second); second < int(period.end.at/time.Second); second++ {
 		sent := make([]int, len(nodes))
 		for i, n := range nodes {
@@ -70,8 +70,10 @@ func (s *sitting) requireQuiet(t *testing.T, onAverage int) (median int) {
 	samples := len(nodes) * int(period.For/time.Second)
 	t.Logf("%d a second and %d echoes; in the worst second %d by the median node and %d by one", total/samples, echoes/samples, median, most)
 	require.LessOrEqual(t, total/samples, onAverage)
-	require.LessOrEqual(t, most, byMost+toEach*peers)
 	// Every simulated node has a reader, for whom it asks a third of the set every 5 s while no block comes.
 	require.LessOrEqual(t, echoes/samples, 2*peers/3/5)
-	return median
+	return func(t require.TestingT) {
+		require.LessOrEqual(t, median, byMost)
+		require.LessOrEqual(t, most, byMost+toEach*peers)
+	}
 }
