@@ -272,6 +272,19 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [answer-decodes-to-gigabytes](bug-answer-decodes-to-gigabytes.md), [api-error-echo-takes-memory](bug-api-error-echo-takes-memory.md), [api-large-frames-take-memory](bug-api-large-frames-take-memory.md),
   [api-metrics-held-by-four-calls](bug-api-metrics-held-by-four-calls.md), [free-undelegations-slow-everyone](bug-free-undelegations-slow-everyone.md), [handshake-flood-outruns-throttle](bug-handshake-flood-outruns-throttle.md),
   [padded-packets-fill-blocks](bug-padded-packets-fill-blocks.md)
+- **Backups, reboots and abandoned blocks:**
+  [abandon-blocks-all-arrivals](bug-abandon-blocks-all-arrivals.md), [abandon-bricks-passed-validator](bug-abandon-bricks-passed-validator.md), [abandon-halts-consumers](bug-abandon-halts-consumers.md),
+  [abandon-loses-later-transfer](bug-abandon-loses-later-transfer.md), [forget-on-stopped-home-skips-guard](bug-forget-on-stopped-home-skips-guard.md), [forget-provider-restarts-consumers](bug-forget-provider-restarts-consumers.md),
+  [founders-snapshot-forks](bug-founders-snapshot-forks.md), [linked-backup-before-move-forks](bug-linked-backup-before-move-forks.md), [linked-backup-forks](bug-linked-backup-forks.md),
+  [lost-block-and-reboot-waits-silently](bug-lost-block-and-reboot-waits-silently.md), [lost-block-not-named-while-one-is-down](bug-lost-block-not-named-while-one-is-down.md), [moved-clears-earlier-restore](bug-moved-clears-earlier-restore.md),
+  [pre-upgrade-disk-signs-twice](bug-pre-upgrade-disk-signs-twice.md), [rebooted-close-below-saved-block](bug-rebooted-close-below-saved-block.md), [restored-host-lacks-first-state](bug-restored-host-lacks-first-state.md),
+  [snapshot-after-moved-escapes-r10](bug-snapshot-after-moved-escapes-r10.md)
+- **Quick blocks, and slow links:**
+  [blocks-closer-than-gap](bug-blocks-closer-than-gap.md), [cut-after-restart-skews-time](bug-cut-after-restart-skews-time.md), [cut-makes-many-talk](bug-cut-makes-many-talk.md),
+  [early-vote-panics-after-set-shrinks](bug-early-vote-panics-after-set-shrinks.md), [far-follower-never-serves](bug-far-follower-never-serves.md), [far-validator-outrun-by-quick-blocks](bug-far-validator-outrun-by-quick-blocks.md),
+  [lower-balance-drops-accepted](bug-lower-balance-drops-accepted.md), [mistyped-ledger-accepted](bug-mistyped-ledger-accepted.md), [restart-padding-bans-validator](bug-restart-padding-bans-validator.md),
+  [slow-flush-banned-on-quick-ledger](bug-slow-flush-banned-on-quick-ledger.md), [slow-path-never-links](bug-slow-path-never-links.md), [stale-uplink-expires-accepted](bug-stale-uplink-expires-accepted.md),
+  [stall-keeps-link-full](bug-stall-keeps-link-full.md), [thin-link-depends-on-leaders](bug-thin-link-depends-on-leaders.md), [wide-gap-skips-honest-leaders](bug-wide-gap-skips-honest-leaders.md)
 
 ### Bugs: storage
 
@@ -284,6 +297,8 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [export-fills-disk](bug-export-fills-disk.md), [fetched-block-called-pruned](bug-fetched-block-called-pruned.md), [full-disk-pruning-loses-certificates](bug-full-disk-pruning-loses-certificates.md),
   [index-after-pruning-never-starts](bug-index-after-pruning-never-starts.md), [index-follower-damaged-first-state](bug-index-follower-damaged-first-state.md), [index-stuck-without-new-blocks](bug-index-stuck-without-new-blocks.md),
   [keep-blocks-cannot-clear-disk](bug-keep-blocks-cannot-clear-disk.md), [known-16-pruned-certificates-lost](bug-known-16-pruned-certificates-lost.md), [pruning-cannot-clear-full-disk](bug-pruning-cannot-clear-full-disk.md)
+- **Large states:**
+  [catch-up-fills-disk](bug-catch-up-fills-disk.md), [follower-evicts-download](bug-follower-evicts-download.md), [recent-ids-page-not-mended](bug-recent-ids-page-not-mended.md)
 
 ### Bugs: stake and transfers
 
@@ -314,6 +329,16 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
 - **Relays:**
   [new-link-waits-a-block](bug-new-link-waits-a-block.md), [relay-misses-former-validators](bug-relay-misses-former-validators.md), [relay-sticks-to-cut-off-node](bug-relay-sticks-to-cut-off-node.md),
   [spare-relay-never-follows-moves](bug-spare-relay-never-follows-moves.md), [star-halt-needs-hubs-relay](bug-star-halt-needs-hubs-relay.md)
+- **Issuers, fee pools and loans:**
+  [asset-show-hides-refused-freeze](bug-asset-show-hides-refused-freeze.md), [copy-accrues-while-paused](bug-copy-accrues-while-paused.md), [fee-pool-fills-whole-queue](bug-fee-pool-fills-whole-queue.md),
+  [fee-pool-passes-issuers-list](bug-fee-pool-passes-issuers-list.md), [freeze-from-before-upgrade-accrues](bug-freeze-from-before-upgrade-accrues.md), [freeze-waives-vital-splits-releases](bug-freeze-waives-vital-splits-releases.md),
+  [frozen-borrower-is-liquidated](bug-frozen-borrower-is-liquidated.md), [frozen-pool-liquidates-all](bug-frozen-pool-liquidates-all.md), [full-state-blocks-freeze-and-key-change](bug-full-state-blocks-freeze-and-key-change.md),
+  [old-program-keeps-refusal](bug-old-program-keeps-refusal.md), [pause-refused-by-full-ledger](bug-pause-refused-by-full-ledger.md), [pause-waits-behind-freezes](bug-pause-waits-behind-freezes.md),
+  [unpause-stuck-behind-freezes](bug-unpause-stuck-behind-freezes.md), [upgraded-ledger-never-takes-issued](bug-upgraded-ledger-never-takes-issued.md)
+- **Proofs and settings:**
+  [evidence-expires-early-after-halt](bug-evidence-expires-early-after-halt.md), [halt-without-provider-answers-nothing](bug-halt-without-provider-answers-nothing.md), [last-handover-hides-double-sign](bug-last-handover-hides-double-sign.md),
+  [order-of-proofs-changes-slash](bug-order-of-proofs-changes-slash.md), [outage-retires-healthy-consumer](bug-outage-retires-healthy-consumer.md), [signed-withdrawal-leaves-vote](bug-signed-withdrawal-leaves-vote.md),
+  [slower-blocks-eat-retire-slack](bug-slower-blocks-eat-retire-slack.md), [two-motions-stop-provider](bug-two-motions-stop-provider.md), [vote-on-periods-stops-provider](bug-vote-on-periods-stops-provider.md)
 
 ### Bugs: the end of a ledger
 
@@ -351,6 +376,14 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [show-expired-past-namesakes-last-blocks](bug-show-expired-past-namesakes-last-blocks.md), [show-expired-while-provider-down](bug-show-expired-while-provider-down.md), [sign-only-guesses-asset](bug-sign-only-guesses-asset.md),
   [ts-follower-by-id-refuses-namesake](bug-ts-follower-by-id-refuses-namesake.md), [ts-never-settles-after-takeover](bug-ts-never-settles-after-takeover.md), [ts-other-ledger-at-the-port](bug-ts-other-ledger-at-the-port.md),
   [vault-cannot-name-predecessor](bug-vault-cannot-name-predecessor.md)
+- **Keeping and ending a retired ledger:**
+  [account-show-hides-retired-keys](bug-account-show-hides-retired-keys.md), [approve-of-nothing-succeeds](bug-approve-of-nothing-succeeds.md), [courier-rekeyed-blocks-closings](bug-courier-rekeyed-blocks-closings.md),
+  [damaged-last-state-stays-damaged](bug-damaged-last-state-stays-damaged.md), [early-end-leaves-no-empty-copy](bug-early-end-leaves-no-empty-copy.md), [end-vote-cannot-agree](bug-end-vote-cannot-agree.md),
+  [follower-never-serves-after-vote](bug-follower-never-serves-after-vote.md), [frozen-spends-on-successor](bug-frozen-spends-on-successor.md), [large-slot-reuse](bug-large-slot-reuse.md),
+  [late-header-bars-successor](bug-late-header-bars-successor.md), [leavers-take-last-state](bug-leavers-take-last-state.md), [new-hosts-lose-retired-ledger](bug-new-hosts-lose-retired-ledger.md),
+  [retiring-ledger-false-lag-alert](bug-retiring-ledger-false-lag-alert.md), [reused-slot-ends-old-receipts](bug-reused-slot-ends-old-receipts.md), [second-rotation-drops-closing-key](bug-second-rotation-drops-closing-key.md),
+  [signer-pages-for-retired-ledger](bug-signer-pages-for-retired-ledger.md), [successor-drops-block-gap](bug-successor-drops-block-gap.md), [unrebuilt-retired-ledger-unreadable](bug-unrebuilt-retired-ledger-unreadable.md),
+  [unrun-ledger-never-ends](bug-unrun-ledger-never-ends.md)
 
 ### Bugs: clients
 
@@ -396,6 +429,30 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [explorer-activity-of-missing-blocks](bug-explorer-activity-of-missing-blocks.md), [explorer-activity-rows](bug-explorer-activity-rows.md), [explorer-calls-dead-validator-back](bug-explorer-calls-dead-validator-back.md),
   [explorer-counts-all-updates-missing](bug-explorer-counts-all-updates-missing.md), [explorer-hides-unread-currencies](bug-explorer-hides-unread-currencies.md), [explorer-search-denies-pruned](bug-explorer-search-denies-pruned.md),
   [explorer-shows-memo-as-account](bug-explorer-shows-memo-as-account.md), [known-25-naming-the-down](bug-known-25-naming-the-down.md)
+- **Statements, batches and the TypeScript client:**
+  [balance-mixes-two-blocks](bug-balance-mixes-two-blocks.md), [batch-refused-after-takeover](bug-batch-refused-after-takeover.md), [batch-stalls-behind-nginx](bug-batch-stalls-behind-nginx.md),
+  [batch-stops-at-builders-check](bug-batch-stops-at-builders-check.md), [batch-with-commission-pays-twice](bug-batch-with-commission-pays-twice.md), [commands-mislead-in-small-ways](bug-commands-mislead-in-small-ways.md),
+  [delivered-goes-back-in-flight](bug-delivered-goes-back-in-flight.md), [delivered-reverts-after-vote](bug-delivered-reverts-after-vote.md), [denied-headers-cut-statement-short](bug-denied-headers-cut-statement-short.md),
+  [false-fee-fails-payments](bug-false-fee-fails-payments.md), [fee-liar-stalls](bug-fee-liar-stalls.md), [follow-silent-at-cut-off-node](bug-follow-silent-at-cut-off-node.md),
+  [follow-takes-future-cursor](bug-follow-takes-future-cursor.md), [liars-pose-as-old-nodes](bug-liars-pose-as-old-nodes.md), [look-ups-crawl-on-quick-ledger](bug-look-ups-crawl-on-quick-ledger.md),
+  [old-client-misreads-quick-ledger](bug-old-client-misreads-quick-ledger.md), [old-client-misstates-debt](bug-old-client-misstates-debt.md), [one-node-holds-readers-back](bug-one-node-holds-readers-back.md),
+  [restored-home-pays-batch-twice](bug-restored-home-pays-batch-twice.md), [search-since-day-pays-twice](bug-search-since-day-pays-twice.md), [sender-calls-undone-payment-saved](bug-sender-calls-undone-payment-saved.md),
+  [statement-skips-predecessor](bug-statement-skips-predecessor.md), [table-decimals-pay-a-hundredth](bug-table-decimals-pay-a-hundredth.md), [ts-answer-kills-program](bug-ts-answer-kills-program.md),
+  [ts-chained-sends-leak](bug-ts-chained-sends-leak.md), [ts-delivered-called-never-left](bug-ts-delivered-called-never-left.md), [ts-events-fall-behind-quick-ledger](bug-ts-events-fall-behind-quick-ledger.md),
+  [ts-expired-for-saved-bytes](bug-ts-expired-for-saved-bytes.md), [ts-follower-silent-at-cut-off-node](bug-ts-follower-silent-at-cut-off-node.md), [ts-forged-header-fails-read](bug-ts-forged-header-fails-read.md),
+  [ts-liar-stretches-expiry-proof](bug-ts-liar-stretches-expiry-proof.md), [ts-login-fails-in-browser](bug-ts-login-fails-in-browser.md), [ts-module-fetch-gives-up-at-once](bug-ts-module-fetch-gives-up-at-once.md),
+  [ts-name-skips-predecessor](bug-ts-name-skips-predecessor.md), [ts-refused-behind-balancer](bug-ts-refused-behind-balancer.md), [undone-transfer-stays-in-flight](bug-undone-transfer-stays-in-flight.md),
+  [until-skips-predecessor](bug-until-skips-predecessor.md), [upgrade-rewrites-old-arguments](bug-upgrade-rewrites-old-arguments.md)
+- **Keys, proposals and previews:**
+  [change-brings-removed-key-back](bug-change-brings-removed-key-back.md), [copy-counts-funds-abroad](bug-copy-counts-funds-abroad.md), [copy-opens-account-for-removed-key](bug-copy-opens-account-for-removed-key.md),
+  [copy-strands-shared-accounts](bug-copy-strands-shared-accounts.md), [first-key-cannot-propose-or-cosign](bug-first-key-cannot-propose-or-cosign.md), [first-state-takes-any-account](bug-first-state-takes-any-account.md),
+  [frozen-account-pays-for-others](bug-frozen-account-pays-for-others.md), [guards-use-up-the-reserve](bug-guards-use-up-the-reserve.md), [officer-vetoes-own-removal](bug-officer-vetoes-own-removal.md),
+  [passkey-needs-no-pin-or-site](bug-passkey-needs-no-pin-or-site.md), [preview-misstates-work-and-fee](bug-preview-misstates-work-and-fee.md), [preview-of-saved-would-succeed](bug-preview-of-saved-would-succeed.md),
+  [preview-passes-unsigned-payer](bug-preview-passes-unsigned-payer.md), [rekeyed-officer-cannot-approve](bug-rekeyed-officer-cannot-approve.md), [session-key-fails-quorums-payment](bug-session-key-fails-quorums-payment.md),
+  [shared-issuer-can-never-open](bug-shared-issuer-can-never-open.md), [stripped-signature-fails-payment](bug-stripped-signature-fails-payment.md), [tried-proposal-is-stuck](bug-tried-proposal-is-stuck.md)
+- **The explorer's answers:**
+  [explorer-blind-behind-nginx](bug-explorer-blind-behind-nginx.md), [explorer-calls-retiring-retired](bug-explorer-calls-retiring-retired.md), [explorer-counts-credit-as-funds](bug-explorer-counts-credit-as-funds.md),
+  [explorer-ignores-decimals](bug-explorer-ignores-decimals.md), [explorer-keys-hides-down-ledger](bug-explorer-keys-hides-down-ledger.md), [explorer-undone-shown-as-succeeded](bug-explorer-undone-shown-as-succeeded.md)
 
 ### Bugs: builders' applications
 
@@ -412,6 +469,13 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [check-skipped-for-pointer-arguments](bug-check-skipped-for-pointer-arguments.md), [dropped-mark-stops-upgrade](bug-dropped-mark-stops-upgrade.md), [freeing-funds-ignores-version](bug-freeing-funds-ignores-version.md),
   [fund-takes-applications-keyless-account](bug-fund-takes-applications-keyless-account.md), [old-program-verifies-wrong-answer](bug-old-program-verifies-wrong-answer.md), [pay-since-breaks-provider](bug-pay-since-breaks-provider.md),
   [twin-collections-unnoticed](bug-twin-collections-unnoticed.md)
+- **Modules and arguments:**
+  [borrowed-collection-shares-keys](bug-borrowed-collection-shares-keys.md), [custom-string-signs-two-ways](bug-custom-string-signs-two-ways.md), [damaged-module-stays-damaged](bug-damaged-module-stays-damaged.md),
+  [deletes-take-gigabytes](bug-deletes-take-gigabytes.md), [former-owner-changes-module](bug-former-owner-changes-module.md), [module-checkmove-cannot-ask-isharbors](bug-module-checkmove-cannot-ask-isharbors.md),
+  [module-fills-disk](bug-module-fills-disk.md), [module-json-bloats-blocks](bug-module-json-bloats-blocks.md), [module-reads-empty-bank](bug-module-reads-empty-bank.md),
+  [native-handler-stops-ledger](bug-native-handler-stops-ledger.md), [other-form-swaps-arguments](bug-other-form-swaps-arguments.md), [slow-module-bans-slower-validator](bug-slow-module-bans-slower-validator.md),
+  [unnamed-escrow-takes-payments](bug-unnamed-escrow-takes-payments.md), [upgrades-leak-modules](bug-upgrades-leak-modules.md), [wide-frames-kill-nodes](bug-wide-frames-kill-nodes.md),
+  [work-overload-expires-accepted](bug-work-overload-expires-accepted.md)
 
 ### Bugs: operating
 
@@ -443,10 +507,28 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [approve-hangs-on-frozen-supervisor](bug-approve-hangs-on-frozen-supervisor.md), [false-first-state-delays-start](bug-false-first-state-delays-start.md), [hold-hangs-on-wrapper](bug-hold-hangs-on-wrapper.md),
   [no-alert-after-reboot](bug-no-alert-after-reboot.md), [no-downtime-warning](bug-no-downtime-warning.md), [restored-pruner-starts-no-ledger](bug-restored-pruner-starts-no-ledger.md),
   [slow-first-state-hangs-supervisor](bug-slow-first-state-hangs-supervisor.md), [status-wait-matches-text](bug-status-wait-matches-text.md), [unread-provider-has-no-alert](bug-unread-provider-has-no-alert.md)
+- **Restarts and upgrades:**
+  [approve-passes-old-program](bug-approve-passes-old-program.md), [empty-list-flag-means-all](bug-empty-list-flag-means-all.md), [going-back-leaves-rebuilt-programs](bug-going-back-leaves-rebuilt-programs.md),
+  [latecomer-restart-never-upgrades](bug-latecomer-restart-never-upgrades.md), [register-ignores-records-stake](bug-register-ignores-records-stake.md), [restart-checks-no-configuration](bug-restart-checks-no-configuration.md),
+  [restart-starts-held-nodes](bug-restart-starts-held-nodes.md), [unjail-as-advised-fails](bug-unjail-as-advised-fails.md), [update-api-publishes-dead-address](bug-update-api-publishes-dead-address.md),
+  [upgrade-settings-stop-old-release](bug-upgrade-settings-stop-old-release.md)
+- **Confinement, secrets and containers:**
+  [confined-index-large-first-state](bug-confined-index-large-first-state.md), [confined-index-needs-tmp](bug-confined-index-needs-tmp.md), [confined-memory-not-bounded](bug-confined-memory-not-bounded.md),
+  [confined-node-erases-log](bug-confined-node-erases-log.md), [confined-node-reads-terminal](bug-confined-node-reads-terminal.md), [confined-reads-opens-keys](bug-confined-reads-opens-keys.md),
+  [group-mode-stops-start](bug-group-mode-stops-start.md), [launch-and-approve-need-tmp](bug-launch-and-approve-need-tmp.md), [new-group-after-kill-stops-network](bug-new-group-after-kill-stops-network.md),
+  [restart-passes-unconfinable-program](bug-restart-passes-unconfinable-program.md), [unconfinable-host-runs-module](bug-unconfinable-host-runs-module.md), [url-name-printed](bug-url-name-printed.md),
+  [wrong-file-prints-private-key](bug-wrong-file-prints-private-key.md)
+- **Standbys and remote signers:**
+  [crashing-host-wait-never-doubles](bug-crashing-host-wait-never-doubles.md), [cut-off-hosts-keep-shift](bug-cut-off-hosts-keep-shift.md), [export-blocks-failover](bug-export-blocks-failover.md),
+  [frozen-supervisor-hangs-commands](bug-frozen-supervisor-hangs-commands.md), [host-backup-from-before-signer](bug-host-backup-from-before-signer.md), [hung-disk-keeps-shift](bug-hung-disk-keeps-shift.md),
+  [mute-host-keeps-shift](bug-mute-host-keeps-shift.md), [remote-signer-loses-damaged-key](bug-remote-signer-loses-damaged-key.md), [remote-signers-cannot-resume](bug-remote-signers-cannot-resume.md),
+  [replaced-hosts-serve-stale](bug-replaced-hosts-serve-stale.md), [restarted-signer-misses-dead-hosts](bug-restarted-signer-misses-dead-hosts.md), [shift-drops-waiting-payment](bug-shift-drops-waiting-payment.md),
+  [standbys-lock-out-first-hosts](bug-standbys-lock-out-first-hosts.md)
 
 ### Bugs: the checks themselves
 
 - **The audit:**
+  [audit-cannot-use-archive-follower](bug-audit-cannot-use-archive-follower.md),
   [audit-accuses-excused-own-window](bug-audit-accuses-excused-own-window.md), [audit-accuses-lagging-entry](bug-audit-accuses-lagging-entry.md), [audit-accuses-reused-slot](bug-audit-accuses-reused-slot.md),
   [audit-accuses-waiting-raise](bug-audit-accuses-waiting-raise.md), [audit-counts-lost-votes](bug-audit-counts-lost-votes.md), [audit-lax-on-own-downtime](bug-audit-lax-on-own-downtime.md),
   [audit-misses-forgotten-excuse](bug-audit-misses-forgotten-excuse.md), [audit-misses-unrelayed-evidence](bug-audit-misses-unrelayed-evidence.md), [audit-passes-rolled-back-consumer](bug-audit-passes-rolled-back-consumer.md),

@@ -7,3 +7,5 @@ Found by an independent tester (a model). It is open.
 **Cause.** Without `--after`, the command reads one ledger. `checkCovers` judges a period with no start by its end, and does not judge an empty one.
 
 **Why it is open.** No fix was tried. Refusing both would stop the plainest use of `events` on every successor, which works in release 0.4.0. They should read the predecessors first, as `--after 0:0` does.
+
+**Open.** `bugs/run until-skips-predecessor` shows it, and is expected to fail.
