@@ -39,6 +39,8 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [lost-disks](lost-disks.md) | A validator that has lost its votes does not vouch for itself. The signer has since replaced this entry's marker files |
 | [restored-locks](restored-locks.md) | A restored validator gets its lock back from its peers before it prepares |
 | [abandoning-a-block](abandoning-a-block.md) | Only operators may give up a locked block that every node has lost |
+| [rebooted-validators](rebooted-validators.md) | Rebooted validators do not vouch for each other (rule R10) |
+| [shifts-by-reach](shifts-by-reach.md) | A shift goes to the host that reaches more |
 
 ### Links, and how blocks travel
 
@@ -115,6 +117,7 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [names-and-takeovers](names-and-takeovers.md) | A name means the newest ledger that has launched under it |
 | [the-end-of-a-ledger](the-end-of-a-ledger.md) | The provider keeps each consumer's tip, and each home a copy of a retired ledger's state |
 | [the-provider-records-the-end](the-provider-records-the-end.md) | The provider records a retired ledger's last block, and everything else reads that record |
+| [keeping-retired-ledgers](keeping-retired-ledgers.md) | Every validator keeps every retired ledger |
 
 ### Clients
 
@@ -136,6 +139,7 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [account-history](account-history.md) | An account's history is a command of its own, so deposits never rest on an index |
 | [defaults-of-proxies-and-grpc](defaults-of-proxies-and-grpc.md) | Health checks take any method, and pages fit gRPC's 4 MiB |
 | [explorer](explorer.md) | The explorer is a static page on the public API |
+| [bound-passkeys](bound-passkeys.md) | A passkey's terms are part of its key |
 
 ### Applications
 
@@ -152,6 +156,8 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [bounding-a-module](bounding-a-module.md) | A call pays for the memory and the code that it touches, so that fuel bounds time |
 | [cost-of-a-module](cost-of-a-module.md) | Checks are kept and the image is shared, but the compiler keeps a node from its target |
 | [confining-a-node](confining-a-node.md) | Landlock and a filter of system calls keep a builder's code from the keys |
+| [decrees-in-arrears](decrees-in-arrears.md) | Refused decrees are repeated beside new ones |
+| [keys-in-a-first-state](keys-in-a-first-state.md) | Only a successor starts with accounts' keys |
 
 ### Storage
 
@@ -230,6 +236,8 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [review](review.md) | A reading of the code, and of what it assumes of its libraries |
 | [engine-review](engine-review.md) | A reading of the pipelined engine against the rules of consensus |
 | [second-reading](second-reading.md) | A reading of the fixes for liability, penalties and outages |
+| [auditing-tries-at-a-proposal](auditing-tries-at-a-proposal.md) | The audit holds tries at a proposal to the rules |
+| [tests-and-the-order-of-leaders](tests-and-the-order-of-leaders.md) | Tests that passed only with one order of leaders |
 
 ## Bugs
 
