@@ -21,7 +21,7 @@ A lower rate alone would have been enough to refuse what might expire. But that 
 `TestBlocksThatRunOutOfWorkShutTheDoorThoughTheyHaveSpareBytes`.
 
 `TestOneSendersCostlyTransactionsKeepOthersOutOfOneBlockAtMost` demanded that a node accept 13 blocks of work after an exhausted block, which is this bug if all four nodes do so.
-It sends the same load, but now demands that some are refused, and that over a block's worth still waits beside the honest transaction.
+It sends the same load, but now demands that some are refused, and hands those to the leader as another member's offer.
 
 ## The cost
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"harbor/chain"
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/voting/voted"
 )
@@ -15,3 +16,6 @@ const SpareCandidates = height.SpareBlocks
 func (e *Engine) Shelf() *voted.Shelf { return e.shelf }
 
 func (e *Engine) KeepsEnough() bool { return e.seat.KeepsEnough(e.height) }
+
+// IsOffered reports whether a transaction waits for a block that this engine leads.
+func (e *Engine) IsOffered(id chain.TxID) bool { return e.intake.Offers.Has(id) }

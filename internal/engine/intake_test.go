@@ -196,7 +196,7 @@ func TestTransactionsWhoseSenderCanPayNoMoreFeesLeaveThePool(t *testing.T) {
 
 func TestOneSendersCostlyTransactionsKeepOthersOutOfOneBlockAtMost(t *testing.T) {
 	c := newClusterOf(t, 4, func() (ledger.Rules, *chain.Genesis, *state.Tree) {
-		tree := must(firststate.Build([]firststate.Grant{{Account: ledgertest.Address("alice"), Amount: ledgertest.Funds}}))
+		tree := must(firststate.Build([]firststate.Grant{{Account: ledgertest.Address("alice"), Amount: ledgertest.Funds}, {Account: ledgertest.Address("carol"), Amount: 1000}}))
 		genesis := &chain.Genesis{
 			Domain: chain.Domain{Network: network, Ledger: 1}, Name: "quill", Time: ledgertest.Epoch, FirstState: tree.Root(),
 			Settings: chain.DefaultSettings(), Terms: chain.Terms{Application: "payments", Version: 1},
@@ -216,25 +216,42 @@ func TestOneSendersCostlyTransactionsKeepOthersOutOfOneBlockAtMost(t *testing.T)
 		return isDistant
 	}
 	entry.take(honest)
+	first := c.leaderAt(4)
 	for height := uint64(4); height <= 5; height++ {
 		var costly []*chain.Tx
 		for range 2000 {
 			costly = append(costly, c.payment(func(body *chain.TxBody) { body.Operations = []chain.Operation{toil.With(struct{}{})} }))
 		}
-		// After the first such block, a node refuses those that might expire.
-		taken := 0
-		for _, admission := range c.comingLeader().submit(rawOf(costly)...) {
-			if admission.Err == nil {
-				taken++
+		// What the door refuses after the first such block reaches the leader as another member's offer.
+		flooded := c.comingLeader()
+		var refused [][]byte
+		for i, admission := range flooded.submit(rawOf(costly)...) {
+			if admission.Err != nil {
+				refused = append(refused, costly[i].Raw)
 			}
 		}
-		require.Equal(t, height == 4, taken == len(costly))
+		require.Equal(t, height == 4, len(refused) == 0)
+		for some := range slices.Chunk(refused, wire.MaxForwardTxs) {
+			require.NoError(t, flooded.Receive(idOf(c.anyBut(flooded, entry).index), wire.Encode(&wire.Message{Forward: &wire.Forward{Txs: some}})))
+			flooded.settle()
+		}
+		for _, tx := range costly {
+			require.True(t, flooded.Pending(tx.ID) || flooded.IsOffered(tx.ID))
+		}
 		c.pass(400 * time.Millisecond)
 		for _, l := range distant {
 			require.NoError(t, c.members[l.to].Receive(idOf(l.from), l.raw))
 		}
 		distant = nil
-		require.Less(t, 2*c.txsIn(height), taken, "a block more of them is left waiting")
+		require.Less(t, c.txsIn(height), len(costly))
 	}
 	require.False(t, entry.Pending(honest.ID))
+
+	// The first burst is far over what its node may now hold, which shuts the door to its sender alone.
+	more := c.payments(1)[0]
+	require.NotNil(t, first.submit(more.Raw)[0].Err)
+	newcomer := must(chain.SignTx(network, ledgertest.Key("carol"), more.TxBody))
+	first.take(newcomer)
+	c.reach(8)
+	require.False(t, first.Pending(newcomer.ID))
 }

@@ -18,6 +18,8 @@ type Allowance struct {
 	IsOverloaded bool
 	// Sure is what a block would take from it even if every other entry node had a queue too.
 	Sure int
+	// Modest, unless 0, is what a sender may hold without waiting for the longer queues of others.
+	Modest int
 }
 
 // An Outcome is what a final block shows an entry node of the room that there is.
@@ -92,7 +94,7 @@ func (w *Window) allow(last Outcome) Allowance {
 	return s.withinRules(a, last, members)
 }
 
-// exhaustedBlocksHeld is a queue that is saved well within a minute. A door that shuts by its size is fair to a newcomer.
+// exhaustedBlocksHeld is a queue that is saved well within a minute.
 const exhaustedBlocksHeld = 12
 
 // withinRules lowers an allowance to the node's part of what blocks have lately held, if the rules let them hold no more.
@@ -105,7 +107,7 @@ func (s *share) withinRules(a Allowance, last Outcome, members int) Allowance {
 	if s.fitted > 0 {
 		part := max(int(float64(s.fitted)*s.saved/max(s.bytes, 1)), s.fitted/members, 1)
 		a.Sure, a.Held = min(a.Sure, part), min(a.Held, part*exhaustedBlocksHeld)
-		a.Backlog = min(a.Backlog, a.Held)
+		a.Backlog, a.Modest = min(a.Backlog, a.Held), part
 	}
 	return a
 }

@@ -140,7 +140,7 @@ const blocksMissed = 3
 func (in *Pools) Allow(last flow.Outcome) {
 	allowance := in.Window.OnFinal(last)
 	period, now := in.Window.Span(), in.Uptime()
-	limits := mempool.Limits{Bytes: allowance.Held, Backlog: allowance.Backlog, From: in.head.Time, Rate: float64(allowance.Sure) / period.Seconds()}
+	limits := mempool.Limits{Bytes: allowance.Held, Backlog: allowance.Backlog, Modest: allowance.Modest, From: in.head.Time, Rate: float64(allowance.Sure) / period.Seconds()}
 	if allowance.IsFull || last.Left > allowance.Share {
 		missed := blocksMissed * period
 		// A carrier's pool is as full as this one, so leaders beyond a cut may get nothing.

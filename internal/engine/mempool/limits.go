@@ -13,6 +13,9 @@ var ErrOutwaited = fmt.Errorf("%w, or sign with a later expiry: this one might e
 type Limits struct {
 	// Bytes bounds them all, and Backlog those that have waited long.
 	Bytes, Backlog int
+	// Modest is set when those may have fallen far below what the pool holds. Against an owner who has less than Modest,
+	// only that much of each other owner's queue counts, so that one burst shuts nobody else out.
+	Modest int
 	// Blocks are expected to take at least Rate bytes a second, starting at From. A Rate of 0 sets no limit.
 	From chain.Time
 	Rate float64
@@ -37,4 +40,27 @@ func (l Limits) reaches(e *Entry, ahead int) bool {
 		rate = l.Rate / BacklogShare
 	}
 	return l.Rate == 0 || float64(ahead) < rate*e.Guard.Expiry.Since(l.From).Std().Seconds()
+}
+
+// countSurplus adds up what owners hold beyond Limits.Modest.
+func (p *Pool) countSurplus() {
+	p.surplus = classes{}
+	if p.limits.Modest == 0 {
+		return
+	}
+	held := map[Owner]int{}
+	for _, e := range p.ready.entries {
+		if held[e.Owner] >= p.limits.Modest {
+			p.surplus.count(e, +1)
+		}
+		held[e.Owner] += weight(e.Tx)
+	}
+}
+
+// queueFor returns the bytes that count against an owner who holds so much.
+func (p *Pool) queueFor(held int) classes {
+	if held >= p.limits.Modest {
+		return p.byClass
+	}
+	return classes{fresh: p.byClass.fresh - p.surplus.fresh, backlog: p.byClass.backlog - p.surplus.backlog}
 }

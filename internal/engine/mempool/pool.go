@@ -82,6 +82,8 @@ type Pool struct {
 	// limits bound the ready transactions, whose bytes are in byClass.
 	limits  Limits
 	byClass classes
+	// surplus is the part of byClass that lay beyond Limits.Modest at the last block.
+	surplus classes
 	places  uint64
 	waiting map[chain.TxID][]*Entry
 	orphans orphans
@@ -157,6 +159,7 @@ func (p *Pool) Allow(limits Limits) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.limits = limits
+	p.countSurplus()
 }
 
 // ownersShare lets one owner have that many times what is left of the allowance, so a newcomer finds room.
@@ -164,10 +167,11 @@ const ownersShare = 8
 
 // refusal says why the pool would not take a ready entry that came behind so many other bytes, or is nil.
 func (p *Pool) refusal(e *Entry, behind int) error {
+	queue := p.queueFor(p.ready.byOwner[e.Owner])
 	switch {
 	case !p.fits(e, behind):
 		return ErrNoRoom
-	case !p.limits.reaches(e, *p.byClass.of(e)+behind):
+	case !p.limits.reaches(e, *queue.of(e)+behind):
 		return ErrOutwaited
 	default:
 		return nil
@@ -175,15 +179,17 @@ func (p *Pool) refusal(e *Entry, behind int) error {
 }
 
 // left keeps three quarters of the allowance for fresh entries, whatever a backlog has taken.
-func (p *Pool) left(backlog bool) int {
+func (p *Pool) left(backlog bool, held int) int {
+	queue := p.queueFor(held)
 	if backlog {
-		return p.limits.Backlog - p.byClass.backlog
+		return p.limits.Backlog - queue.backlog
 	}
-	return max(p.limits.Bytes-p.byClass.total(), p.limits.Bytes/4*3-p.byClass.fresh)
+	return max(p.limits.Bytes-queue.total(), p.limits.Bytes/4*3-queue.fresh)
 }
 
 func (p *Pool) fits(e *Entry, behind int) bool {
-	left, held := p.left(e.Backlog)-behind, p.ready.byOwner[e.Owner]
+	held := p.ready.byOwner[e.Owner]
+	left := p.left(e.Backlog, held) - behind
 	return held < ownersShare*left && p.leash.lets(e.Owner, held) && held+weight(e.Tx) <= p.ready.capacity-p.ready.used || held+weight(e.Tx) <= p.floor
 }
 
@@ -200,6 +206,7 @@ func (p *Pool) Age(before time.Duration) {
 		}
 		p.byClass.count(e, +1)
 	}
+	p.countSurplus()
 }
 
 // A Ledger is what a pool must know of the final blocks.
@@ -272,6 +279,7 @@ func (p *Pool) Sweep(final Ledger, stands func(*Entry) bool, left func(e *Entry,
 	}
 	p.ready.entries = slices.DeleteFunc(p.ready.entries, (*Entry).Gone)
 	p.parked.entries = slices.DeleteFunc(p.parked.entries, hasLeftParking)
+	p.countSurplus()
 	// What is filed under a predecessor is rebuilt here, so that nothing which has left stays in memory.
 	clear(p.waiting)
 	for _, e := range p.parked.entries {
