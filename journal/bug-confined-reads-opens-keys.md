@@ -10,4 +10,4 @@
 
 **Test.** `TestConfinedReadsAboveTheHomeOpenNoKey`.
 
-**Cost.** A folder above the home cannot be listed, and what is added to it is readable only after the node's next start. A folder in the home stays closed even if it is named. A single file that is named is opened.
+**Cost.** A folder above the home cannot be listed, and what is added to it is readable only after the node's next start. Harbor's own folders in the home stay closed even if they are named. A single file that is named is opened.

@@ -16,8 +16,10 @@ type Policy struct {
 	// System names further paths to read. Like the system's own, they open no secret that lies beneath them.
 	System []string
 	// Secret folders stay closed even if they lie among the system's files, and so does whatever their links lead to.
-	// Read and Write may open parts of them.
+	// Read and Write may open parts of them, and so may System, by naming a folder inside one.
 	Secret []string
+	// Sealed are the parts of those that stay closed even if System names them.
+	Sealed []string
 	// Listen has TCP ports.
 	Listen []uint16
 	// MemoryBytes bounds the heap and the stacks of each process.

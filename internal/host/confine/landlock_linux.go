@@ -52,7 +52,8 @@ func (p *Policy) restrict() error {
 	if errno != 0 {
 		return os.NewSyscallError("landlock_create_ruleset", errno)
 	}
-	r := ruleset{descriptor: descriptor, secrets: withLinked(resolved(p.Secret), linkDepth)}
+	secrets := slices.Concat(withLinked(resolved(p.Secret), resolved(p.System), linkDepth), withLinked(resolved(p.Sealed), nil, linkDepth-1))
+	r := ruleset{descriptor: descriptor, secrets: secrets}
 	for _, path := range resolved(slices.Concat(system, p.System)) {
 		r.allowAroundSecrets(path)
 	}
@@ -90,8 +91,8 @@ func resolved(paths []string) (targets []string) {
 const linkDepth = 3
 
 // withLinked adds to some secret folders all that the links in them lead to. For a file that is its whole folder, where
-// a mounted secret keeps its other versions.
-func withLinked(folders []string, depth int) []string {
+// a mounted secret keeps its other versions. It passes over the spared folders.
+func withLinked(folders, spared []string, depth int) []string {
 	if depth == 0 {
 		return folders
 	}
@@ -104,12 +105,18 @@ func withLinked(folders []string, depth int) []string {
 			}
 		}
 	}
+	inner = slices.DeleteFunc(inner, func(target string) bool { return slices.Contains(spared, target) && isFolder(target) })
 	for _, target := range inner {
 		if info, err := os.Stat(target); err == nil && info.Mode().IsRegular() && !slices.Contains(system, filepath.Dir(target)) {
 			around = append(around, filepath.Dir(target))
 		}
 	}
-	return slices.Concat(folders, around, withLinked(inner, depth-1))
+	return slices.Concat(folders, around, withLinked(inner, spared, depth-1))
+}
+
+func isFolder(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
 }
 
 // A ruleset keeps its first error. Its descriptor closes when the program starts.

@@ -51,7 +51,10 @@ func (c *Config) confined(h home.Home, policy confine.Policy, program string, ar
 		return program, args, err
 	}
 	policy.Secret, policy.MemoryBytes = []string{string(h), c.dataFolder(h)}, uint64(cmp.Or(c.ConfinedMemoryMiB, defaultConfinedMiB))<<20
-	policy.System = c.ConfinedReads
+	policy.System, policy.Sealed = c.ConfinedReads, []string{c.dataFolder(h)}
+	for _, name := range privateFolders {
+		policy.Sealed = append(policy.Sealed, h.Path(name))
+	}
 	program, args = policy.Command(program, args...)
 	return program, args, nil
 }
@@ -63,6 +66,9 @@ func (s *starter) mustConfine(config *Config, genesis *chain.Genesis) bool {
 	_, err := os.Stat(ownShelf(config.Node(s.Home, genesis).Dir))
 	return !config.Unconfined && (config.ifNames(genesis) != nil || err == nil || s.outlook.runsModule(genesis))
 }
+
+// privateFolders of a home are Harbor's own. Any other folder there is closed too, unless confined_reads names it.
+var privateFolders = []string{"keys", "signing", "signed", "retired", "run", "accounts", "batches", "history", "launches", "devnet", "tmp"}
 
 // publicFolders of a home hold only what every node serves to anyone.
 var publicFolders = []string{"genesis", "states", "modules"}

@@ -49,6 +49,19 @@ func TestConfinedReadsAboveTheHomeOpenNoKey(t *testing.T) {
 	}
 }
 
+func TestConfinedReadsOpenTheOperatorsOwnFolderInTheHome(t *testing.T) {
+	h := home.Home(t.TempDir())
+	t.Chdir(string(h))
+	for _, folder := range []string{"programs/bin", "unnamed", "vault", "signed/1", "data/1"} {
+		require.NoError(t, home.WriteFile(h.Path(folder, "file"), []byte(folder+"\n")))
+	}
+	require.NoError(t, os.Symlink("vault", h.Path("keys")))
+	for _, reads := range [][]string{{h.Path("programs")}, {"programs/bin"}, {"/", ".", "programs", "vault", "keys", "signed/1", "data", "data/1"}} {
+		log, _ := runConfined(t, h, reads, "cat programs/bin/file unnamed/file vault/file signed/1/file data/1/file 2>/dev/null")
+		require.Equal(t, "earlier\nprograms/bin\n", log, reads)
+	}
+}
+
 func TestAConfinedNodeReachesTheLogOnlyThroughAPipe(t *testing.T) {
 	log, _ := runConfined(t, home.Home(t.TempDir()), nil, "test -p /proc/self/fd/1 && test -p /proc/self/fd/2 && printf piped >&2")
 	require.Equal(t, "earlier\npiped", log)
