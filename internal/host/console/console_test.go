@@ -52,6 +52,15 @@ func TestEveryFailureIsOneLineWithItsCause(t *testing.T) {
 	}
 }
 
+func TestAStrayArgumentThatMayBeAKeyIsNotRepeated(t *testing.T) {
+	key := strings.Repeat("9f", 32)
+	for _, start := range []string{"", "thing ", "thing show a ", "thing fail --times 1 "} {
+		code, out, failure := run(t, start+key)
+		require.NotZero(t, code, start)
+		require.NotContains(t, out+failure, key[:8], start)
+	}
+}
+
 func TestJSONIsOneObjectAndNothingElse(t *testing.T) {
 	code, out, failure := run(t, "thing show a<b --json")
 	require.Zero(t, code)

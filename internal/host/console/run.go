@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"harbor/api"
+	"harbor/chain"
 	"harbor/internal/genesis/network"
 	"harbor/internal/host/home"
 )
@@ -149,20 +150,22 @@ func (c *Console) checkArguments(command *cobra.Command) {
 	}
 }
 
+func quote(argument string) string { return chain.Quote(argument, len(argument)) }
+
 func knownSubcommand(group *cobra.Command, arguments []string) error {
 	if len(arguments) == 0 {
 		return nil
 	}
 	group.SuggestionsMinimumDistance = 2
 	if near := group.SuggestionsFor(arguments[0]); len(near) > 0 {
-		return fmt.Errorf("unknown command %q (did you mean %s?)", arguments[0], strings.Join(near, " or "))
+		return fmt.Errorf("unknown command %s (did you mean %s?)", quote(arguments[0]), strings.Join(near, " or "))
 	}
-	return fmt.Errorf("unknown command %q", arguments[0])
+	return fmt.Errorf("unknown command %s", quote(arguments[0]))
 }
 
 func noArguments(_ *cobra.Command, arguments []string) error {
 	if len(arguments) > 0 {
-		return fmt.Errorf("unexpected argument %q", arguments[0])
+		return fmt.Errorf("unexpected argument %s", quote(arguments[0]))
 	}
 	return nil
 }
