@@ -16,7 +16,7 @@ import (
 var Application = &app.Application{
 	Name: "sampler", Version: 2,
 	Operations: slices.Concat(items.Application.Operations, lending.Application.Operations[1:], []app.AnyOperation{Do, Verify, Slip, Later}),
-	Queries:    slices.Concat(items.Application.Queries, lending.Application.Queries, []app.AnyQuery{Survey, Standing, AskSlip, AskVerify}),
+	Queries:    slices.Concat(items.Application.Queries, lending.Application.Queries, []app.AnyQuery{Survey, Standing, Standstill, AskSlip, AskVerify}),
 	IsKeyless: func(v *app.View, account chain.Address) bool {
 		return account == lending.Pool || notes.Has(v, "closed") && account[0]%2 == 0
 	},
@@ -135,6 +135,12 @@ var Standing = app.NewQuery("standing", func(v *app.View, account chain.Address)
 	bans, err := app.Bans.Answer(v, app.Ban{Asset: v.Currency()})
 	isIssuer := currency.Issue != nil && currency.Issue.Issuer == account
 	return fmt.Sprint(isIssuer, slices.Contains(bans.Frozen, account), app.IsHarbors(account)), err
+})
+
+// Standstill tells whether an account is frozen, and has been for some time.
+var Standstill = app.NewQuery("standstill", func(v *app.View, account chain.Address) (bool, error) {
+	isFrozen, total := app.Standstill(v, account)
+	return isFrozen && total > 0, nil
 })
 
 type Signed struct{ Key, Message, Signature []byte }
