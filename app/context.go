@@ -78,7 +78,10 @@ const mostRemovalWork = TxWork / 2
 func (c *Context) spendOnRemoval(size int) {
 	paid := min(size, c.meter.read)
 	c.meter.read -= paid
-	c.charge(uint64(min((size-paid)/bytesPerWork, mostRemovalWork)))
+	work := uint64(min((size-paid)/bytesPerWork, mostRemovalWork))
+	covered := min(work, c.run.removalWork)
+	c.run.removalWork -= covered
+	c.charge(work - covered)
 }
 
 var (

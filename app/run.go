@@ -12,6 +12,8 @@ type Run struct {
 	store  Store
 	events []chain.Event
 	meter  meter
+	// removalWork is what is left of the budget that WithRemovalBudget gives.
+	removalWork uint64
 	// undo lists the writes of the Try calls under way. Their keys and old values are in saved.
 	undo  []write
 	saved []byte
@@ -81,6 +83,17 @@ func (r *Run) Try(budget uint64, do func() error) (work uint64, err error) {
 	}()
 	defer recoverInto(&err)
 	return 0, do()
+}
+
+// WithRemovalBudget gives the Try calls in do a second budget, which pays only for removing values, and returns what
+// they spent of it. Handlers that were written when removal was free thus keep the whole of their own.
+func (r *Run) WithRemovalBudget(do func()) (work uint64) {
+	const budget = 8 << 20 / bytesPerWork
+	outer := r.removalWork
+	defer func() { r.removalWork = outer }()
+	r.removalWork = budget
+	do()
+	return budget - r.removalWork
 }
 
 func (r *Run) revert(keep int) {

@@ -23,4 +23,4 @@ From version 6 of the rules, a write also pays for the bytes by which it shrinks
 
 ## The cost
 
-A transaction can remove about 1 MB, and `EveryBlock` about 5 to 10 MB. That goes for native applications too. A handler that removes more must do so in parts.
+A transaction can remove about 9 MB, with the [second budget](bug-old-module-stops-at-rules-6.md) that was added later. That goes for native applications too. A handler that removes more must do so in parts.

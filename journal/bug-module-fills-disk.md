@@ -25,4 +25,4 @@ From version 6 of the rules, and only for modules (`ledger/untrusted.go`):
 
 ## The cost
 
-An idle hostile module can still write 0.7 GB a day. Transactions and transfers can write far more, as on any ledger, and a builder who holds the ledger's currency can afford any fee. The manual now says so.
+An idle hostile module can still write 0.7 GB a day, and the events of [2,000 payments a block](bug-old-module-stops-at-rules-6.md). Transactions and transfers can write far more, as on any ledger, and a builder who holds the ledger's currency can afford any fee. The manual now says so.

@@ -103,7 +103,7 @@ func (x *execution) react(t chain.Transfer, reaction func(*app.Context, chain.Tr
 	defer calls.release()
 	calls.begin(partArrival, nil)
 	c, events := x.run.Context(app.Namespace, x.role.Moment), len(x.run.Events())
-	work, err := x.try(app.ArrivalWork, func() error { return reaction(c, t) })
+	work, err := x.tryHandler(app.ArrivalWork, func() error { return reaction(c, t) })
 	x.arrivals.work += work + x.reactionEventWork(events)
 	calls.report(err)
 	return err

@@ -214,10 +214,16 @@ func (x *execution) try(budget uint64, do func() error) (work uint64, err error)
 	return work, err
 }
 
+// tryHandler is try for the application's code. Its work may pass the budget by what it has removed from the state.
+func (x *execution) tryHandler(budget uint64, handler func() error) (work uint64, err error) {
+	removalWork := x.run.WithRemovalBudget(func() { work, err = x.try(budget, handler) })
+	return work + removalWork, err
+}
+
 // runApplication restores the context afterwards, since a handler could have overwritten any of it.
 func (x *execution) runApplication(sender chain.Address, budget uint64, handler func(*app.Context) error) error {
 	x.app.Sender, x.keys.isOn = sender, true
-	work, err := x.try(budget, func() error { return handler(x.app) })
+	work, err := x.tryHandler(budget, func() error { return handler(x.app) })
 	*x.app, x.keys.isOn = x.untouched, false
 	x.used.Work += work
 	return err

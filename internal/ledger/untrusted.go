@@ -35,10 +35,15 @@ func (x *execution) fitVital(tx *chain.Tx) error {
 }
 
 // eventBytesSince returns the size of the run's events after the first so many, which validators keep with the block.
-func (x *execution) eventBytesSince(count int) uint64 {
+// It leaves out up to so many payments.
+func (x *execution) eventBytesSince(count, payments int) uint64 {
 	var size int
 	var scratch []byte
 	for _, event := range x.run.Events()[count:] {
+		if payments > 0 && (event.Kind == chain.EventTransfer || event.Kind == chain.EventAssetMoved) {
+			payments--
+			continue
+		}
 		scratch = codec.Append(scratch[:0], &event)
 		size += len(scratch)
 	}
@@ -51,12 +56,15 @@ func (x *execution) reactionEventWork(eventsBefore int) uint64 {
 	if !x.distrustsApplication() {
 		return 0
 	}
-	return x.eventBytesSince(eventsBefore) / bytesPerWork
+	return x.eventBytesSince(eventsBefore, 0) / bytesPerWork
 }
 
 // EveryBlock's events may have so many bytes for each turn and for each transaction. They may run ahead of that by
 // more than one call can emit, so a call that fails for its events succeeds in a later block.
 const eventBytesPerTurn, eventBytesPerTx, mostUnpaidEventBytes = 8 << 10, 1 << 10, 4 << 20
+
+// freePayments of each call are outside that ration, since a module cannot pay without the bank's event.
+const freePayments = 2000
 
 var (
 	unpaidEventsCell = app.NewCell[uint64]("unpaid-events")
@@ -86,7 +94,7 @@ func (u *unpaidEvents) bound(everyBlock func(*app.Context) error) func(*app.Cont
 		if err := everyBlock(c); err != nil {
 			return err
 		}
-		total := u.bytes + u.x.eventBytesSince(before)
+		total := u.bytes + u.x.eventBytesSince(before, freePayments)
 		if total > mostUnpaidEventBytes {
 			return errTooManyEvents
 		}

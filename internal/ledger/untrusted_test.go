@@ -99,3 +99,48 @@ func TestArrivalsWaitOnceAModuleHasEmittedMuchAboutThem(t *testing.T) {
 		require.Equal(t, 900*5, all)
 	}
 }
+
+func TestAModulesEveryBlockMayPayItsMembersInEveryBlock(t *testing.T) {
+	fund := chain.ReservedAddress("club/fund")
+	endow := app.NewOperation("endow", func(c *app.Context, amount uint64) error { return c.Transfer(c.Sender, fund, amount) })
+	n, l := foundModule(t, chain.GuardedRules, app.Application{Operations: []app.AnyOperation{endow}, EveryBlock: func(c *app.Context) error {
+		for i := range 1500 {
+			if err := c.Transfer(fund, chain.Address{1, byte(i), byte(i >> 8)}, 1); err != nil {
+				return err
+			}
+		}
+		return emitMany(c, 1)
+	}})
+	l.Send("alice", endow.With(200_000))
+	n.Step()
+	for block := range 80 {
+		n.Step()
+		require.Equal(t, 1, noiseIn(l.Last()), block)
+	}
+}
+
+func TestRemovalsHaveABudgetOfTheirOwnWhichCountsTowardTheBlock(t *testing.T) {
+	purge := app.NewOperation("purge", func(c *app.Context, count uint32) error {
+		for key := range count {
+			blobs.Delete(c, key)
+		}
+		return nil
+	})
+	p := newPairRunning(t, chain.GuardedRules, chain.StateTerms{LimitMiB: 64}, &app.Application{Version: 1, Module: chain.Hash{1}, Operations: []app.AnyOperation{putVital, purge}})
+	for key := range uint32(24) {
+		require.Empty(t, p.failureOf(putVital.With(blob{key, 500_000})))
+	}
+	require.Equal(t, "too_much_work", p.failureOf(purge.With(24)))
+	require.Empty(t, p.failureOf(purge.With(16)))
+
+	n, l := foundModule(t, chain.GuardedRules, app.Application{Operations: []app.AnyOperation{putVital, purge}})
+	for key := range uint32(24) {
+		l.Send("alice", putVital.With(blob{key, 500_000}))
+	}
+	n.Step()
+	for i := range uint32(20) {
+		l.Send("alice", purge.With(24+i))
+	}
+	n.Step()
+	require.Len(t, l.Last().Body.Txs, 9)
+}
