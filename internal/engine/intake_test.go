@@ -235,10 +235,10 @@ func TestOneSendersCostlyTransactionsKeepOthersOutOfOneBlockAtMost(t *testing.T)
 			require.NoError(t, flooded.Receive(idOf(c.anyBut(flooded, entry).index), wire.Encode(&wire.Message{Forward: &wire.Forward{Txs: some}})))
 			flooded.settle()
 		}
-		for _, tx := range costly {
-			require.True(t, flooded.Pending(tx.ID) || flooded.IsOffered(tx.ID))
-		}
 		c.pass(400 * time.Millisecond)
+		for i, tx := range costly {
+			require.True(t, flooded.Pending(tx.ID) || flooded.IsOffered(tx.ID), "number %d at height %d", i, height)
+		}
 		for _, l := range distant {
 			require.NoError(t, c.members[l.to].Receive(idOf(l.from), l.raw))
 		}
