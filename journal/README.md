@@ -478,6 +478,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [fund-takes-applications-keyless-account](bug-fund-takes-applications-keyless-account.md), [old-program-verifies-wrong-answer](bug-old-program-verifies-wrong-answer.md), [pay-since-breaks-provider](bug-pay-since-breaks-provider.md),
   [twin-collections-unnoticed](bug-twin-collections-unnoticed.md)
 - **Modules and arguments:**
+  [costly-sender-shuts-out-others](bug-costly-sender-shuts-out-others.md), [module-standstill-says-not-frozen](bug-module-standstill-says-not-frozen.md), [old-module-stops-at-rules-6](bug-old-module-stops-at-rules-6.md),
   [borrowed-collection-shares-keys](bug-borrowed-collection-shares-keys.md), [custom-string-signs-two-ways](bug-custom-string-signs-two-ways.md), [damaged-module-stays-damaged](bug-damaged-module-stays-damaged.md),
   [deletes-take-gigabytes](bug-deletes-take-gigabytes.md), [former-owner-changes-module](bug-former-owner-changes-module.md), [module-checkmove-cannot-ask-isharbors](bug-module-checkmove-cannot-ask-isharbors.md),
   [module-fills-disk](bug-module-fills-disk.md), [module-json-bloats-blocks](bug-module-json-bloats-blocks.md), [module-reads-empty-bank](bug-module-reads-empty-bank.md),
@@ -521,6 +522,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [restart-starts-held-nodes](bug-restart-starts-held-nodes.md), [unjail-as-advised-fails](bug-unjail-as-advised-fails.md), [update-api-publishes-dead-address](bug-update-api-publishes-dead-address.md),
   [upgrade-settings-stop-old-release](bug-upgrade-settings-stop-old-release.md)
 - **Confinement, secrets and containers:**
+  [confined-reads-closes-old-program](bug-confined-reads-closes-old-program.md), [secrets-still-printed](bug-secrets-still-printed.md),
   [confined-index-large-first-state](bug-confined-index-large-first-state.md), [confined-index-needs-tmp](bug-confined-index-needs-tmp.md), [confined-memory-not-bounded](bug-confined-memory-not-bounded.md),
   [confined-node-erases-log](bug-confined-node-erases-log.md), [confined-node-reads-terminal](bug-confined-node-reads-terminal.md), [confined-reads-opens-keys](bug-confined-reads-opens-keys.md),
   [group-mode-stops-start](bug-group-mode-stops-start.md), [launch-and-approve-need-tmp](bug-launch-and-approve-need-tmp.md), [new-group-after-kill-stops-network](bug-new-group-after-kill-stops-network.md),

@@ -14,12 +14,6 @@ var ErrEarly = errors.New("the message is early")
 // be several of them, and gets back to voting only through the messages that came meanwhile.
 const EarlyHeights = 8
 
-// ExpectQuickBlocks takes the most that a turn may have. A node that trails by so many can still attend.
-func (s *Set) ExpectQuickBlocks(most uint64) { s.quickBlocks = most }
-
-// HeldHeights is EarlyHeights with room for those.
-func (s *Set) HeldHeights() uint64 { return EarlyHeights + s.quickBlocks }
-
 // An Early message is for a position that the node has not reached. It waits with its peer.
 type Early struct {
 	Message *wire.Message
@@ -37,7 +31,7 @@ const (
 
 // Hold keeps an early message, if there is room. Only members share the larger room.
 func (s *Set) Hold(p *Peer, m Early) {
-	if len(p.early) < earlyMessages*int(s.HeldHeights())/EarlyHeights &&
+	if len(p.early) < earlyMessages*int(EarlyHeights+s.QuickBlocks)/EarlyHeights &&
 		(p.earlyBytes+m.Size <= earlyPeerBytes || p.Seat >= 0 && s.earlyBytes+m.Size <= earlySharedBytes) {
 		p.early = append(p.early, m)
 		p.earlyBytes += m.Size

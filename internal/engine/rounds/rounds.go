@@ -63,7 +63,7 @@ func (p *Planner) OpenHeight(parent *ledger.Head, commit *chain.Certificate, now
 	if !parent.IsQuick() {
 		p.Peers.NoteAttendance(parent.Absent)
 	}
-	p.Peers.ExpectQuickBlocks(parent.MostQuickBlocks())
+	p.Peers.QuickBlocks = parent.MostQuickBlocks()
 	p.Pace.SetGap(parent.Gap().Std())
 	p.Pace.SetInterval(parent.Settings.BlockInterval.Std())
 	h := &height.Height{
