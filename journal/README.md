@@ -215,6 +215,7 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [timed-in-turn](timed-in-turn.md) | All that fits one machine, timed again with the builds in turn |
 | [timing-every-feature](timing-every-feature.md) | What timing each feature found to be slow |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of release 0.3.0 cost |
+| [cost-of-the-fixes-in-050](cost-of-the-fixes-in-050.md) | The fixes of 0.5.0 leave a calm ledger's waits as they were |
 
 ### Testing and reviews
 
