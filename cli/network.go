@@ -28,16 +28,7 @@ import (
 func (p *program) networkCommand() *cobra.Command {
 	return console.Group("network", "Found a network, or join one",
 		p.networkInitCommand(),
-		&cobra.Command{
-			Use:   "join FILE",
-			Short: "Make a network this home's own",
-			Long: `Make a network this home's own, from the file that ` + "`network init` or `network export`" + ` wrote.
-You trust the validators that the file names, so get it from someone whom you trust. Joining again
-with a newer file renews a profile that has grown too old.`,
-			Example: "  harbor network join network.json",
-			Args:    console.Arguments("FILE"),
-			RunE:    func(_ *cobra.Command, args []string) error { return p.joinNetwork(args[0]) },
-		},
+		p.networkJoinCommand(),
 		&cobra.Command{
 			Use:     "export FILE",
 			Short:   "Write the file with which others join this running network",
@@ -138,7 +129,23 @@ func readFounder(argument string) (*provider.Founder, error) {
 	return founder, err
 }
 
-func (p *program) joinNetwork(path string) error {
+func (p *program) networkJoinCommand() *cobra.Command {
+	var afresh bool
+	command := &cobra.Command{
+		Use:   "join FILE",
+		Short: "Make a network this home's own",
+		Long: `Make a network this home's own, from the file that ` + "`network init` or `network export`" + ` wrote.
+You trust the validators that the file names, so get it from someone whom you trust. Joining again
+with a newer file renews a profile that has grown too old.`,
+		Example: "  harbor network join network.json",
+		Args:    console.Arguments("FILE"),
+		RunE:    func(_ *cobra.Command, args []string) error { return p.joinNetwork(args[0], afresh) },
+	}
+	command.Flags().BoolVar(&afresh, "afresh", false, "keep nothing of the home's profile, which may be damaged or from a false history")
+	return command
+}
+
+func (p *program) joinNetwork(path string, afresh bool) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return fmt.Errorf("%w; pass the file that `harbor network init` or `harbor network export` wrote", err)
@@ -154,7 +161,11 @@ func (p *program) joinNetwork(path string) error {
 	if dated, now := file.Profile.Checkpoint.Time, chain.TimeOf(time.Now()); file.Profile.TrustFor != 0 && dated > now.Add(chain.Minute) {
 		return fmt.Errorf("%s is dated %v, and this machine's clock says %v; set right the clock here or on the host that exported it", path, dated, now)
 	}
-	if err := file.Join(p.Home); err != nil {
+	join := file.Join
+	if afresh {
+		join = file.JoinAfresh
+	}
+	if err := join(p.Home); err != nil {
 		return err
 	}
 	// The file may show that the network went on, and the consent would then date a set that it was not given for.

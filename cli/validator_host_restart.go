@@ -53,20 +53,33 @@ With --at now it waits for the nodes to catch up.`
 }
 
 // rollAll also replaces a supervisor that its nodes have left behind, since it runs the relay, which must know their rules.
-// A planned restart does that in its own time, and a supervisor of 0.4 does not pass its holds on.
 func rollAll(ctx context.Context, control supervisor.Control) error {
-	if err := control.Roll(ctx); err != nil {
-		return err
-	}
 	status, err := control.Status(ctx)
 	if err != nil {
 		return err
 	}
-	planned := status.Restart != nil && status.Restart.Failure == ""
-	if !status.Outdated || planned || slices.ContainsFunc(status.Nodes, func(n supervisor.Node) bool { return n.Held }) {
-		return nil
+	if isLatecomer(status) {
+		return restartNow(ctx, control)
+	}
+	if err := control.Roll(ctx); err != nil {
+		return err
+	}
+	if status, err = control.Status(ctx); err != nil || !status.Outdated || !mayBeReplaced(status) {
+		return err
 	}
 	return restartNow(ctx, control)
+}
+
+// isLatecomer reports whether the provider may have left a supervisor's release behind. That supervisor would wait in vain
+// for ledgers whose launch it cannot read.
+func isLatecomer(status *supervisor.Status) bool {
+	return status.Version != release && status.Nodes[0].Report == nil && mayBeReplaced(status)
+}
+
+// mayBeReplaced is false if a planned restart does that in its own time. And a supervisor of 0.4 does not pass its holds on.
+func mayBeReplaced(status *supervisor.Status) bool {
+	planned := status.Restart != nil && status.Restart.Failure == ""
+	return !planned && !slices.ContainsFunc(status.Nodes, func(n supervisor.Node) bool { return n.Held })
 }
 
 func planRestart(ctx context.Context, control supervisor.Control, text string) error {

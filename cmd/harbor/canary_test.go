@@ -17,11 +17,7 @@ import (
 func TestANodeThatARestartDidNotNameComesBackAsItWas(t *testing.T) {
 	s := devnetShell(t)
 	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --detach")
-	// It passes the checks before a restart, and fails only as a node.
-	broken := filepath.Join(s.dir, "broken")
-	script := "#!/bin/sh\n[ \"$1\" = version ] && exec '" + filepath.Join(bin, "harbor") + "' \"$@\"\nexit 1\n"
-	require.NoError(t, os.WriteFile(broken, []byte(script), 0o700))
-	s.nameProgram(broken)
+	s.nameProgram(s.programThatFailsAsANode("exit 1"))
 	s.run("harbor validator restart --ledger provider")
 
 	require.NoError(t, syscall.Kill(s.status("v0").Nodes[1].PID, syscall.SIGKILL))
@@ -73,4 +69,45 @@ func TestAReleaseDoesNotMoveASparedNodeToAMistakenDataFolder(t *testing.T) {
 		s.run("harbor validator release --ledger quill")
 		require.Equal(t, before, folderOf(1))
 	}
+}
+
+func TestNodesThatAFailedRestartDidNotReachOutlastTheSupervisor(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --detach")
+	s.run("harbor consumer launch mint --app payments --from alice --fund alice=100")
+	s.awaitWork("v0")
+	s.nameProgram(s.programThatFailsAsANode("exit 1"))
+	s.refused("harbor validator restart", "later ones were left running")
+
+	before := s.status("v0")
+	require.NoError(t, syscall.Kill(before.PID, syscall.SIGKILL))
+	eventually(t, "mint's node works under a new supervisor", func() bool {
+		status, err := supervisor.Control{Home: devnet.ValidatorHome(s.home, "v0")}.Status(t.Context())
+		return err == nil && status.PID != before.PID && status.Nodes[2].Report.Working()
+	})
+}
+
+func TestASparedNodeThatItsLedgerHasLeftBehindTakesTheInstalledProgram(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --detach")
+	voted, harbor := filepath.Join(s.dir, "voted"), filepath.Join(bin, "harbor")
+	s.nameProgram(s.programThatFailsAsANode(fmt.Sprintf(`[ -e %q ] || exec %q "$@"; echo '{"failure": "old", "outdated": true}' >&0; sleep 1`, voted, harbor)))
+	s.run("harbor validator restart")
+	s.nameProgram(harbor)
+	s.run("harbor validator restart --ledger provider")
+
+	require.NoError(t, os.WriteFile(voted, nil, 0o600))
+	require.NoError(t, syscall.Kill(s.status("v0").Nodes[1].PID, syscall.SIGKILL))
+	eventually(t, "quill's node is back", func() bool {
+		status, err := supervisor.Control{Home: devnet.ValidatorHome(s.home, "v0")}.Status(t.Context())
+		return err == nil && status.Nodes[1].Crashes > 1 && status.Nodes[1].Report.Working()
+	})
+}
+
+// programThatFailsAsANode returns a script that passes the checks before a restart.
+func (s *shell) programThatFailsAsANode(asNode string) string {
+	path := filepath.Join(s.dir, "broken")
+	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = version ] && exec %q \"$@\"\n%s\n", filepath.Join(bin, "harbor"), asNode)
+	require.NoError(s.t, os.WriteFile(path, []byte(script), 0o700))
+	return path
 }

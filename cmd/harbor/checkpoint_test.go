@@ -14,6 +14,7 @@ import (
 	"harbor/client"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
+	"harbor/internal/host/supervisor"
 )
 
 // devnetPastItsGenesis has one validator, whose checkpoint a block can contradict.
@@ -96,6 +97,16 @@ func TestANodeOnAnotherHistoryDoesNotUndoAJoin(t *testing.T) {
 			return strings.Contains(program.output(), "other validators than the profile's checkpoint")
 		})
 	}
+	eventually(t, "the follower has stopped", func() bool { return !alive(running[follower].Pid) })
+	eventually(t, "the validator's node has stopped", func() bool {
+		status, err := supervisor.Control{Home: validator.home}.Status(t.Context())
+		return err == nil && status.Nodes[0].Crashes > 0
+	})
+	validator.run("harbor network join --afresh " + filepath.Join(s.dir, "network.json"))
+	eventually(t, "it is back on the true checkpoint", func() bool {
+		status, err := supervisor.Control{Home: validator.home}.Status(t.Context())
+		return err == nil && status.Nodes[0].Report != nil
+	})
 }
 
 func addDigitToPower(text string) string {

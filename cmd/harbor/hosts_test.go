@@ -65,6 +65,16 @@ func TestADamagedProfileIsWrittenBack(t *testing.T) {
 	require.FileExists(t, path+".damaged")
 }
 
+func TestAProfileThatWasDamagedWhileNoSupervisorRanIsWrittenBack(t *testing.T) {
+	s := found(t, "north")[0]
+	running := s.start("harbor validator run")
+	eventually(t, "the supervisor has a copy", func() bool { return readText(s.home.Path("run", "profile.json")) != "" })
+	require.NoError(t, running.stop(syscall.SIGTERM))
+	damage(t, s.home.ProfilePath(), cutShort)
+	s.start("harbor validator run")
+	s.run("harbor validator status --wait " + patience.String())
+}
+
 func TestARestartNowLeavesALaterPlanStanding(t *testing.T) {
 	s := devnetShell(t)
 	s.run(smallDevnet + " --validators 1 --consumers 0 --detach")

@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"cmp"
+
+	"harbor/chain"
 	"harbor/internal/consensus"
 	"harbor/internal/engine/ahead"
 	"harbor/internal/engine/attendance"
@@ -64,6 +67,7 @@ func (e *Engine) assemble() {
 		Clock: c.Clock, Domain: c.Genesis.Domain, Peers: peerset.New(c.Network, c.Salt), Out: outbox.New(c.Network, c.Background),
 		Pace: pace.New(), Background: c.Background, Work: c.Work, Log: c.Log, Fail: e.fail,
 	}
+	env.Peers.OwnRules = min(cmp.Or(c.HostRules, chain.NewestRules), chain.NewestRules)
 	rider := &carry.Rider{Peers: env.Peers, Pace: env.Pace, Work: env.Work}
 	e.env, e.tallies, e.Door = env, new(voting.Tallies), &Door{genesis: c.Genesis, clock: c.Clock}
 	e.window = &flow.Window{Gauge: flow.Gauge{Uptime: env.Uptime}, Peers: env.Peers, Pace: env.Pace, Cores: c.Cores}

@@ -61,6 +61,8 @@ type Config struct {
 	// default, since the node must then keep every block. Turn it on for a follower that serves statements.
 	// See journal/account-history.md.
 	Index bool
+	// HostRules is as in engine.Config.
+	HostRules uint32
 	// FirstStates is the folder from which a provider node serves new ledgers' first states.
 	FirstStates string
 	// Cores, if set, takes how many of its validator's cores the ledger uses, and returns how many it may.

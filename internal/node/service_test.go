@@ -90,3 +90,12 @@ func TestTheHeadIsAnnouncedOnceStoredAndNeverWaitsForTheEngine(t *testing.T) {
 		}
 	})
 }
+
+func TestALedgerMovesToNoRulesThatItsValidatorsSupervisorsLack(t *testing.T) {
+	n := startAlone(t, func(c *Config) { c.HostRules = chain.ProvenRules })
+	head, next := n.Service().Head()
+	for ; head.Height < 5; head, next = n.Service().Head() {
+		<-next
+	}
+	require.Equal(t, chain.ProvenRules, head.Rules)
+}

@@ -112,9 +112,13 @@ func (c *Config) checkTrust(blocks *blockstore.Store, now chain.Time) (vouchedAt
 }
 
 // CheckHistory fails if the node holds the provider's block of a checkpoint, and that names another set. What the
-// node has verified must then not replace the checkpoint.
+// node has verified must then not replace the checkpoint, nor be served, so the node stops.
 func (n *Node) CheckHistory(providerHeight uint64, set chain.Hash) error {
-	return n.config.checkHistory(n.engine.Blocks(), providerHeight, set)
+	err := n.config.checkHistory(n.engine.Blocks(), providerHeight, set)
+	if err != nil {
+		n.stop(err)
+	}
+	return err
 }
 
 func (c *Config) checkHistory(blocks *blockstore.Store, providerHeight uint64, set chain.Hash) error {
@@ -123,7 +127,7 @@ func (c *Config) checkHistory(blocks *blockstore.Store, providerHeight uint64, s
 	}
 	if held, err := blocks.Ancestors(providerHeight, 1); err == nil && held[0].NextSigners != set {
 		return fmt.Errorf("block %d in %s names other validators than the profile's checkpoint, so the profile is damaged or one is from a false history; "+
-			"first move profile.json aside and run `harbor network join` with a file that you trust, and only if this remains, empty the data folder of every ledger", providerHeight, c.Dir)
+			"first run `harbor network join --afresh` with a file that you trust, and only if this remains, empty the data folder of every ledger", providerHeight, c.Dir)
 	}
 	return nil
 }

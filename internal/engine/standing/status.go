@@ -1,7 +1,6 @@
 package standing
 
 import (
-	"harbor/chain"
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/peerset"
@@ -50,7 +49,7 @@ func (w *Watcher) sendStatus(h *height.Height, to peerset.Audience, ask bool) {
 		return
 	}
 	status := &wire.Status{
-		Position: w.Seat.Position(h), Locked: w.Seat.LockRank(h), Ask: ask, Current: w.CaughtUp(), Rules: chain.NewestRules,
+		Position: w.Seat.Position(h), Locked: w.Seat.LockRank(h), Ask: ask, Current: w.CaughtUp(), Rules: w.Peers.OwnRules,
 		First: w.Blocks.First(), Final: w.Blocks.Last(), Snapshots: w.Snapshots.Offered(),
 	}
 	w.Out.Send(outbox.Control, to, &wire.Message{Status: status})

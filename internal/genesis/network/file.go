@@ -96,8 +96,12 @@ func (f *File) checkState() error {
 
 // Join makes the network a home's own. Joining the same one again renews the checkpoint and the
 // addresses. A home never changes networks.
-func (f *File) Join(h home.Home) error {
-	setProfile := h.BeginJoin()
+func (f *File) Join(h home.Home) error { return f.join(h, h.BeginJoin()) }
+
+// JoinAfresh is Join for a home that must forget what it has verified.
+func (f *File) JoinAfresh(h home.Home) error { return f.join(h, h.ReplaceProfile) }
+
+func (f *File) join(h home.Home, setProfile func(client.Profile) error) error {
 	// A damaged genesis is replaced. The profile then keeps another network out.
 	var own chain.Hash
 	if old, err := h.Genesis(chain.ProviderID); err == nil {

@@ -99,3 +99,18 @@ func FuzzParseFile(f *testing.F) {
 		}
 	})
 }
+
+func TestAJoinAfreshKeepsNothingOfTheProfile(t *testing.T) {
+	_, file := found(t)
+	h := home.Home(t.TempDir())
+	require.NoError(t, file.Join(h))
+	require.NoError(t, h.EditProfile(func(p *client.Profile) { p.Checkpoint.ProviderHeight += 100 }))
+	forked, err := h.Profile()
+	require.NoError(t, err)
+
+	require.NoError(t, file.JoinAfresh(h))
+	require.NoError(t, h.EditProfileFrom(forked.Origin, func(p *client.Profile) { p.MergeProven(*forked) }))
+	stored, err := h.Profile()
+	require.NoError(t, err)
+	require.Equal(t, file.Profile.Checkpoint.ProviderHeight, stored.Checkpoint.ProviderHeight)
+}

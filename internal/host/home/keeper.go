@@ -43,6 +43,9 @@ func (k *ProfileKeeper) Keep() (*client.Profile, error) {
 	if damage == nil {
 		return k.last, nil
 	}
+	if k.last == nil {
+		k.last = k.readSpare()
+	}
 	if k.CheckHome() != nil || k.last == nil {
 		return nil, damage
 	}
@@ -86,8 +89,27 @@ func (k *ProfileKeeper) read() error {
 	k.last, k.lastBytes = profile, nil
 	if after, err := os.ReadFile(k.Home.ProfilePath()); err == nil && bytes.Equal(before, after) {
 		k.lastBytes = after
+		k.writeSpare(after)
 	}
 	return nil
+}
+
+// spareProfilePath is a copy for a keeper that starts with a damaged profile, and so has none in memory.
+func (h Home) spareProfilePath() string { return h.Path("run", "profile.json") }
+
+func (k *ProfileKeeper) readSpare() *client.Profile {
+	spare, err := ReadJSON[client.Profile](k.Home.spareProfilePath())
+	if err != nil || MendProfile(spare) != nil {
+		return nil
+	}
+	return spare
+}
+
+// writeSpare waits until a node has run on the profile, which shows it to be sound.
+func (k *ProfileKeeper) writeSpare(text []byte) {
+	if k.CheckHome() == nil && k.HasRun() {
+		_ = WriteFile(k.Home.spareProfilePath(), text) // An older copy will do, and a full disk is reported elsewhere.
+	}
 }
 
 // contradicts reports whether a checkpoint was altered in place. A new one, as from a join, has another height.

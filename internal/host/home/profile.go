@@ -40,7 +40,7 @@ func (h Home) Profile() (*client.Profile, error) {
 		err = MendProfile(profile)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w; correct %s, or delete it and run `harbor network join` again", err, h.ProfilePath())
+		return nil, fmt.Errorf("%w; correct %s, or run `harbor network join --afresh`", err, h.ProfilePath())
 	}
 	return profile, nil
 }
@@ -70,13 +70,20 @@ func (h Home) BeginJoin() func(client.Profile) error {
 	return func(profile client.Profile) error { return h.setProfile(profile, wasMissing) }
 }
 
-func (h Home) setProfile(profile client.Profile, wasMissing bool) error {
+// ReplaceProfile stores a profile, and keeps nothing of the one that was there. That is how a home leaves a false history.
+func (h Home) ReplaceProfile(profile client.Profile) error { return h.setProfile(profile, true) }
+
+func (h Home) setProfile(profile client.Profile, isAfresh bool) error {
 	profile.Origin, profile.RestoredAt = rand.Text(), 0
 	if err := os.MkdirAll(string(h), 0o700); err != nil {
 		return err
 	}
 	return h.withProfileLock(func() error {
-		if wasMissing || !h.HasNetwork() {
+		// It may be of the history that this join leaves.
+		if err := os.RemoveAll(h.spareProfilePath()); err != nil {
+			return err
+		}
+		if isAfresh || !h.HasNetwork() {
 			return h.writeProfile(&profile)
 		}
 		stored, err := h.Profile()

@@ -227,16 +227,16 @@ func (s *setups) check(ctx context.Context, from *setup, need Need) error {
 }
 
 func checkInstalled(ctx context.Context, h home.Home, config *Config, own Build, need Need) error {
-	program, build := "the validator's program", own
+	runs := program{"the validator's program", own}
 	if path, listed := config.Programs[need.Application]; listed {
 		named, err := askBuild(ctx, h, config, path)
 		if err != nil {
 			return err
 		}
-		program, build = path, named
+		runs = program{path, named}
 	}
-	if err := build.Check(program, need); err != nil {
+	if err := runs.Check(runs.path, need); err != nil {
 		return fmt.Errorf("%w; install one that has it, name a builder's program under [programs] in %s, and run `harbor validator restart`", err, ConfigPath(h))
 	}
-	return nil
+	return runs.checkSignerOf(own)
 }

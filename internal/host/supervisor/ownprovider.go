@@ -211,14 +211,14 @@ func (o *ownProvider) refreshProfile(ctx context.Context, c *client.Client) erro
 	return cmp.Or(err, dispute)
 }
 
-// checkHistory keeps a node on a false history from undoing the join that is to bring it back. The node of an
-// older release cannot say.
+// checkHistory keeps a node on a false history from undoing the join that is to bring it back. Such a node
+// stops, perhaps before it has answered.
 func (o *ownProvider) checkHistory(ctx context.Context, stored light.Checkpoint) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*askTimeout)
 	defer cancel()
-	objection, _ := o.fleet.all()[0].state().process.inspect(ctx, question{Topic: historyTopic, Height: stored.ProviderHeight, Set: stored.Set.Hash()})
+	objection, err := o.fleet.all()[0].state().process.inspect(ctx, question{Topic: historyTopic, Height: stored.ProviderHeight, Set: stored.Set.Hash()})
 	if len(objection) > 0 {
 		return errors.New(string(objection))
 	}
-	return ctx.Err()
+	return err
 }

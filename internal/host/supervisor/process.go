@@ -50,7 +50,11 @@ type order struct {
 	Signs bool `json:"signs,omitempty"`
 	// TakesReach means that it can read a shift.Reach. One of 0.4 cannot.
 	TakesReach bool `json:"takes_reach,omitempty"`
+	// Rules, in the first order, is the newest version that the supervisor's relay and signer know. One of 0.4 does not say.
+	Rules uint32 `json:"rules,omitempty"`
 }
+
+func (o *order) hostRules() uint32 { return cmp.Or(o.Rules, chain.ProvenRules) }
 
 func (o *order) retirement() *node.Retirement {
 	if !o.Retired {
@@ -70,8 +74,10 @@ type notice struct {
 	// Failure is why the node is about to exit.
 	Failure string `json:"failure,omitempty"`
 	// LacksState means that the cause is its first state, which the supervisor can fetch.
-	LacksState bool    `json:"lacks_state,omitempty"`
-	Answer     *answer `json:"answer,omitempty"`
+	LacksState bool `json:"lacks_state,omitempty"`
+	// Outdated means that the ledger has moved past the node's program.
+	Outdated bool    `json:"outdated,omitempty"`
+	Answer   *answer `json:"answer,omitempty"`
 }
 
 // A process is the supervisor's view of one run of a node.

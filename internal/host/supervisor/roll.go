@@ -104,6 +104,7 @@ func (r *roller) roll(ctx context.Context, ledgers []*ledger, rotating bool) err
 	if err := r.checkLinks(installed, config); err != nil {
 		return err
 	}
+	r.setups.forgetSurvivors()
 	// One node may be restarted as a trial, so those that were not named are spared too.
 	for _, l := range r.fleet.all() {
 		l.spared.Store(r.setups.of(l))
@@ -121,6 +122,7 @@ func (r *roller) roll(ctx context.Context, ledgers []*ledger, rotating bool) err
 	for _, l := range r.inOrderOfFreePorts(ledgers, config) {
 		r.fleet.stopSparing(l)
 		if err := r.rollOne(ctx, l, rotating); err != nil {
+			r.setups.rememberSurvivors(r.fleet.all())
 			return fmt.Errorf("%w; later ones were left running as they were", err)
 		}
 		rolled = append(rolled, l.genesis.Ledger)

@@ -13,6 +13,7 @@ import (
 	"harbor/internal/engine/upkeep"
 	"harbor/internal/host/child"
 	"harbor/internal/host/modules"
+	rules "harbor/internal/ledger"
 	"harbor/internal/node"
 	"harbor/internal/node/server"
 	"harbor/internal/signer/shift"
@@ -26,7 +27,8 @@ func (s Site) ServeSupervised() error {
 		return err
 	}
 	if err = s.serve(parent); err != nil {
-		_ = parent.Send(notice{Failure: err.Error(), LacksState: errors.Is(err, upkeep.ErrFirstState)}) // If the supervisor has gone, only the log is left.
+		// If the supervisor has gone, only the log is left.
+		_ = parent.Send(notice{Failure: err.Error(), LacksState: errors.Is(err, upkeep.ErrFirstState), Outdated: errors.Is(err, rules.ErrUnsupportedVersion)})
 	}
 	return err
 }
@@ -60,6 +62,7 @@ func (s Site) serve(parent *child.Link) error {
 	s.guardModules(&config, &first)
 	cores := newCoreShare()
 	config.Blocked, config.Cores, config.Retired = first.Blocked, cores.grant, first.retirement()
+	config.HostRules = first.hostRules()
 	running, err := s.Start(config)
 	if err != nil {
 		return err

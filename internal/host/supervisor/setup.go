@@ -3,6 +3,7 @@ package supervisor
 import (
 	"cmp"
 	"reflect"
+	"sync"
 	"sync/atomic"
 )
 
@@ -18,6 +19,8 @@ type setups struct {
 	// config and program are as they were at the start, or at the last roll.
 	config  atomic.Pointer[Config]
 	program atomic.Pointer[installation]
+	// survivors holds setups by ledger, from the supervisor's start until that ledger's.
+	survivors sync.Map
 }
 
 func (s *setups) newest() *setup { return &setup{s.config.Load(), s.program.Load()} }

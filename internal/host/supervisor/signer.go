@@ -97,9 +97,8 @@ func (c *Config) Signed(h home.Home, genesis *chain.Genesis) signed.Ledger {
 // sign behind its back.
 func (p program) checkSigner() error { return p.checkSignerOf(Build{Signer: signerconn.Version}) }
 
-// checkSignerOf passes any program under a supervisor that has no signer, since each node then has its own.
 func (p program) checkSignerOf(supervisor Build) error {
-	if supervisor.Signer != 0 && p.Signer != supervisor.Signer {
+	if p.Signer != supervisor.Signer {
 		return fmt.Errorf("%s was built with another release of Harbor (%s), so its nodes cannot use the supervisor's signer; "+
 			"install one that is built with the supervisor's release", p.path, p.Version)
 	}
@@ -117,12 +116,27 @@ func (c Control) CheckPrograms(ctx context.Context, next Build) error {
 	if err != nil || status.Signer != 0 {
 		return err
 	}
-	named := pinPrograms(ctx, c.Home, config)
-	for _, node := range status.Nodes {
-		if genesis, unread := c.Home.Genesis(node.LedgerID); unread == nil && !node.Retired {
-			if p, isNamed := named[genesis.Terms.Application]; isNamed && p.checkSignerOf(next) != nil {
-				return fmt.Errorf("nothing was restarted, since the node of %s would not start again: %w", node.Ledger, p.checkSignerOf(next))
-			}
+	return checkNamedPrograms(ctx, c.Home, config, status.Nodes, next)
+}
+
+func checkNamedPrograms(ctx context.Context, h home.Home, config *Config, nodes []Node, next Build) error {
+	for _, node := range nodes {
+		genesis, unread := h.Genesis(node.LedgerID)
+		if unread != nil || node.Retired || config.ifNames(genesis) == nil {
+			continue
+		}
+		path := followLinks(config.Programs[genesis.Terms.Application])
+		build, err := askBuild(ctx, h, config, path)
+		switch {
+		case err == nil:
+			err = program{path, build}.checkSignerOf(next)
+		case node.PID == 0:
+			continue // It has nothing to lose.
+		default:
+			err = fmt.Errorf("%w; if it needs a setting of confinement, stop the validator, add that, and start it", err)
+		}
+		if err != nil {
+			return fmt.Errorf("nothing was restarted, since the node of %s would not start again: %w", node.Ledger, err)
 		}
 	}
 	return nil

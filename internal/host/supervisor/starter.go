@@ -26,6 +26,7 @@ func (s *starter) add(held bool, geneses ...*chain.Genesis) {
 	for _, genesis := range geneses {
 		l := &ledger{runner: runner{genesis: genesis, log: s.Log.With("ledger", genesis.Name)}, custody: custody{changed: sleep.NewBell()}}
 		l.keys, l.isLeftOut = l.keyHolder(), func() bool { return s.setups.of(l).config.leavesOut(genesis) }
+		l.spared.Store(s.setups.takeSurvivor(genesis.Ledger))
 		l.retired.Store(recallRetirement(s.Home, genesis))
 		l.spawn = func(blocked []chain.PublicKey) (*process, error) { return s.spawn(l, blocked) }
 		replaced, displaced := s.fleet.admit(l, held)
@@ -90,9 +91,12 @@ func (s *starter) spawn(l *ledger, blocked []chain.PublicKey) (*process, error) 
 		if n.LacksState {
 			s.states.noteDamaged(genesis.FirstState)
 		}
+		if n.Outdated {
+			s.fleet.stopSparing(l) // What it was kept on can never run again.
+		}
 	}
 	command := child.Command{Program: program.path, Args: args, Env: withoutSecrets(validatorTuning()), TimerSlack: TimerSlack(usualNodes), Output: s.Output}
-	first := order{Config: config, Ledger: genesis.Ledger, Blocked: blocked, Signs: true, TakesReach: true, LastState: lastState}
+	first := order{Config: config, Ledger: genesis.Ledger, Blocked: blocked, Signs: true, TakesReach: true, Rules: s.Build.Rules, LastState: lastState}
 	if record := l.retired.Load(); record != nil {
 		record.tell(&first)
 	}

@@ -117,6 +117,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 	s := newSupervisor(options, config)
 	s.setups.program.Store(&installation{program{followLinks(options.Program), options.Build}, pinPrograms(ctx, options.Home, config)})
+	s.setups.recallSurvivors()
 	defer s.fleet.close()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -137,6 +138,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	tasks.Go(func() { diskwatch.Run(ctx, s.Log, func() string { return s.setups.config.Load().dataFolder(s.Home) }) })
 	tasks.Go(func() { s.reportReady(ctx) })
 	if s.restart.Await(ctx) {
+		s.setups.forgetSurvivors()
 		err = ErrRestart
 	}
 	stop()
