@@ -10,4 +10,18 @@ Found by an independent tester (a model). The report was lost but for its name a
 
 **Test.** `TestANodeThatARestartDidNotNameComesBackAsItWas` failed without the fix.
 
-**What is left.** A supervisor that starts reads the files as they are, so after a reboot all nodes get the new settings. So does a ledger that launches meanwhile.
+## After a reboot
+
+A supervisor that started read the files as they were. So after a failed restart, a reboot gave every node what had just broken one.
+
+**Fix.** A restart that fails writes `run/failed-restart.json`, with what was tried and what each later node still runs on. A supervisor that finds the same settings and programs starts those nodes as they were, and says so.
+Any change of the files, and any `validator restart`, ends that.
+
+| Option | Why not |
+| --- | --- |
+| Remember every partial restart | After a trial that went well, a stop and a start would silently change nothing |
+| Go by the boot's id, to spare a deliberate stop and start | The same files have just failed, so nobody gains by it |
+
+**Test.** `TestNodesThatAFailedRestartDidNotReachOutlastTheSupervisor` failed without the fix.
+
+**Cost.** One file. A ledger that launches meanwhile has no earlier setup, so it gets the new one.

@@ -24,4 +24,9 @@ but a node that is back in 0.2 s needs nobody.
 
 ## The cost
 
-A hand edit that does not parse is undone within ten seconds. A profile that is damaged while no supervisor runs still needs `network join`.
+A hand edit that does not parse is undone within ten seconds.
+
+## While no supervisor runs
+
+A supervisor that started had no profile in memory, so the validator stayed down until a `network join`. It now keeps a copy in `run/`, once a node has run on it. A join deletes that copy, since it may be of the history that the join leaves.
+`TestAProfileThatWasDamagedWhileNoSupervisorRanIsWrittenBack` failed without the fix. It costs a second flushed write at each renewal.

@@ -1,21 +1,15 @@
-# A validator that has gone back to 0.3.0 still counts as upgraded on a builder's ledger, which can then move to version 5 for good
+# A validator that had gone back to 0.3.0 still counted as upgraded on a builder's ledger
 
-**Found by.** An independent tester (a model), whose report this is.
+**Found by.** An independent tester (a model), on release 0.4.0.
 
-**Kind:** broken promise.
+**How it showed.** Two of four validators tried 0.4.0 and went back, but kept a builder's rebuilt program. When a third upgraded, that ledger moved to version 5 for good, and the fourth's node stopped.
 
-**Promise:** The manual: while at most two thirds of the power runs 0.4.0, the ledgers work as before.
+**Cause.** A supervisor without a signer passed any program, and the rebuilt one went on announcing its rules.
 
-**Trigger:** following docs/upgrading.md#going-back: "Install 0.3.0, and run `harbor validator restart --at now`". The upgrade's step 2 also installed rebuilt programs, and this section does not mention them. Two of four validators try 0.4.0 and go back. A third tries it later.
+**Fix.** A restart refuses a program whose signer is not the supervisor's, either way round. From 0.5.0 on, a node also [announces no rules that its supervisor lacks](bug-rolling-upgrade-keeps-no-tip.md#the-supervisors-rules-count).
 
-**Expected:** every ledger stays on version 4, or the way back refuses the rebuilt program.
+**Test.** `TestAProgramWithASignerDoesNotSuitASupervisorWithout` failed without the fix. The tester's script and its control pass.
 
-**Got:** going back succeeds, and the status shows nothing amiss. When the third upgrades, the supervisors are 0.3.0, 0.3.0, 0.4.0 and 0.3.0, but quill moves to version 5. The fourth validator's node stops, and counts as down. By reading, so would old followers, and nobody can take that ledger back.
+**Cost.** None.
 
-**Cause:** `program.checkSignerOf` (internal/host/supervisor/signer.go) "passes any program under a supervisor that has no signer". So `roller.checkProgram` lets a node of 0.4.0 stay under a supervisor of 0.3.0, where it goes on announcing version 5. The opposite mix is refused, and operating.md says that a program "must be built with your release".
-
-**Suggested fix:** in `checkProgram`, refuse a program that has a signer when the installed `harbor` has none. Add the old programs to "Going back", and tell operators in step 2 to keep them.
-
-**Repeats:** 2 of 2. In the control they put the old program back too, and quill stays on version 4.
-
-**Open.** `bugs/run going-back-leaves-rebuilt-programs` shows it, and is expected to fail. No fix has been tried.
+**A wrong guess.** For a while the script passed with no fix. It looks for exactly version 5, and the ledger now moves to 6. The runs above accept any version from 5.

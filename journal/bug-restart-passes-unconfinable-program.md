@@ -1,13 +1,13 @@
-# An upgrade's restart stops a node whose program cannot start in confinement
+# An upgrade's restart stopped a node whose program cannot start in confinement
 
-**Found by.** An independent tester (a model).
+**Found by.** An independent tester (a model), on release 0.4.0.
 
-**Still open,** and without a test.
+**How it showed.** Under a supervisor of 0.3.0, `validator restart` handed over to the new release, though a script under `[programs]` could not run confined. Its node stayed down.
 
-**How it showed.** Under a supervisor of 0.3.0, `validator restart` handed over to the new release though a script under `[programs]` could not run confined. Its node stayed down. Later supervisors make that check themselves.
+**Cause.** The command ran each program confined, but judged only those that had answered.
 
-**Cause.** `Control.CheckPrograms` runs each program confined, but judges only those that have answered.
+**Fix.** It refuses if the program of a running node fails, and says that a setting of confinement takes a stop and a start. A node that is down already has nothing to lose, and bars nothing.
 
-**The likely fix** is to refuse when the program of a running node fails. It has not been tried.
+**Test.** `TestAnUpgradeFromBeforeConfinementSparesANodeWhoseProgramWouldNotRun` failed without the fix. The tester's script and its control pass.
 
-**Open.** `bugs/run restart-passes-unconfinable-program` shows it, and is expected to fail.
+**Cost.** None.

@@ -15,4 +15,13 @@ because that is the new program, while the supervisor is the old one.
 **Cost.** An upgrade stops the validator's nodes a second time, together and briefly.
 
 **Left open.** The supervisor stays old while a restart is planned or a node is held (a new one would start that node), with `--ledger`, and if the two builds
-have the same version and commit. The move to new rules still counts only the nodes' programs.
+have the same version and commit.
+
+## The supervisor's rules count
+
+In those cases a ledger could move to rules that the relay and the signer did not know, since only the nodes' programs were counted. Now the supervisor tells each node its newest rules, and the node announces no later ones.
+A supervisor that does not say is taken for one of version 5. Refusing a partial restart was the other choice, but trying one node first is what that is for.
+
+**Test.** `TestALedgerMovesToNoRulesThatItsValidatorsSupervisorsLack` failed without the fix. On real processes, four validators of 0.4.0 restarted only their providers' nodes on this release. The provider stayed on version 5 until three supervisors were new.
+
+**Cost.** Peers treat such a node as one of 0.4.0.

@@ -13,4 +13,5 @@ The earlier test missed this, since it called `SetProfile` itself, and what it s
 
 **Cost.** Of two first joins at once, the later writer replaces the other's profile without a merge. That was so before, in a shorter window.
 
-**Limit.** If the removal falls within a save that ends before the join looks, the profile is back, and the operator must remove it again.
+**The rest.** A save that began before the removal and ended before the join still brought the profile back, and the join kept it. No join can tell that from a renewal, so the step is now one command.
+`network join --afresh` replaces the profile under its lock, and the messages name it in place of a removal. `TestAJoinAfreshKeepsNothingOfTheProfile` fails if it merges.

@@ -11,3 +11,6 @@
 **Test.** `TestANewHostServesARetiredLedgerThatHasNeitherItsSlotNorItsProgram`.
 
 **Cost.** A stand-in cannot answer the application's own queries, and takes one more copy of the last state. It needs a copy of that state on some validator, and fails on a host whose log has blocks that a vote gave up.
+
+**A false alarm.** The tester's script later failed in its set-up, where a new client reads the retired ledger from nodes of 0.3.0. That is the price of [deleting the clients' adapter](bug-liars-pose-as-old-nodes.md).
+With the old client until the validators have upgraded, the script and its control pass.

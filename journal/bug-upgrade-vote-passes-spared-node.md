@@ -13,4 +13,5 @@ A node that is held during a restart still takes the new setup: a first try spar
 
 **Test.** `TestASparedNodeKeepsItsProgramAndIsJudgedByIt` failed without either half.
 
-**What is left.** A spared node whose ledger is voted up by others stays down until `validator restart`. That is what sparing promises: no crash changes its program.
+**When others vote.** A spared node whose ledger others had voted up stayed down until `validator restart`, though the right program was installed. Now a node that ends because its ledger has moved past it says so,
+and is spared no longer. No other crash changes its program. `TestASparedNodeThatItsLedgerHasLeftBehindTakesTheInstalledProgram` failed without the fix; a script stands for the old program there. A program that was built with 0.4.0 does not say it.
