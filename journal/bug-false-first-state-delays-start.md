@@ -17,4 +17,6 @@ Nodes that lacked the file are asked again each minute while another is still se
 **Test.** `TestAFalseFileThatComesSteadilyHoldsUpNoTrueOne`, in simulated time. One liar now costs a minute, and two in a row four.
 
 **Cost.** A download of over a minute takes up to twice the disk and half the link, and one of over 16 minutes four times the disk and a quarter. The times are new thresholds, since no rate can tell a false file from a true one.
-Four liars in a row can still hold all lanes, and the order is random apart from the approvers.
+
+**Four liars in a row** could still hold all lanes for hours. The newest lane now goes from node to node, and each gets an eighth of the time so far. Replacing the oldest lane was rejected, since a true file over a thin link would then never end.
+The same test, with six liars, failed without this and takes under half an hour with it. A true file that needs longer than its slice waits until the slices have grown.

@@ -59,4 +59,5 @@ func TestAFalseFileThatComesSteadilyHoldsUpNoTrueOne(t *testing.T) {
 	require.Less(t, delayBy(t, liar, holder{}), 2*time.Minute)
 	require.Less(t, delayBy(t, liar, liar, holder{}), 5*time.Minute)
 	require.Less(t, delayBy(t, holder{lacksFor: 90 * time.Second}, liar), 3*time.Minute, "the true one came later")
+	require.Less(t, delayBy(t, liar, liar, liar, liar, liar, liar, holder{}), 30*time.Minute, "liars held every lane")
 }

@@ -24,11 +24,16 @@ const (
 	firstRate = 1 << 20
 	lastRate  = firstRate >> 8
 	mostLanes = 4
+	// Once all lanes are taken, the newest goes from node to node, each of which gets this part of the time so far.
+	slicesOfLastLane = 8
 	// queueWithin is how long an export waits behind others, each of which may be of many gigabytes.
 	queueWithin = time.Hour
 )
 
-var errSlow = errors.New("it moved the file too slowly")
+var (
+	errSlow    = errors.New("it moved the file too slowly")
+	errGaveWay = errors.New("it had not finished when another node's turn came")
+)
 
 // A Transfer moves a file to or from one node, and calls moved with the size of each part. Several may run at once.
 type Transfer func(ctx context.Context, n *Node, moved func(bytes int)) error
@@ -74,15 +79,19 @@ func (p *Pool) InTurn(ctx context.Context, enough int, do Transfer) error {
 	var lacking []*Node
 	// A node sends only a few files at once. If one was busy, those are asked again for as long as any call would.
 	var busy, queued bool
-	var lastTry time.Time
+	var lastTry, newestBegan time.Time
+	var stopNewest context.CancelCauseFunc
 	failure, worked, lanes, rate := &Error{Ledger: p.Ledger}, 0, 1, int64(firstRate)
 	for worked < enough && ctx.Err() == nil && (len(queue) > 0 || running.Load() > 0) {
 		if len(queue) > 0 && running.Load() < int64(lanes) {
 			n, whole := queue[0], rate
 			queue, failure.Asked = queue[1:], min(failure.Asked+1, len(nodes))
 			running.Add(1)
+			lane, stopLane := context.WithCancelCause(racing)
+			stopNewest, newestBegan = stopLane, time.Now()
 			go func() {
-				moved, err := p.tryTransfer(racing, n, func() int64 { return whole / running.Load() }, do)
+				defer stopLane(nil)
+				moved, err := p.tryTransfer(lane, n, func() int64 { return whole / running.Load() }, do)
 				ended <- turn{n, moved, err}
 			}()
 			continue
@@ -93,12 +102,18 @@ func (p *Pool) InTurn(ctx context.Context, enough int, do Transfer) error {
 				if lanes = lanesAfter(time.Since(began)); len(queue) == 0 {
 					queue, lacking = lacking, nil
 				}
+				// The older lanes stay, so a true file over a thin link loses nothing by this.
+				if len(queue) > 0 && running.Load() == mostLanes && time.Since(newestBegan) >= time.Since(began)/slicesOfLastLane {
+					stopNewest(errGaveWay)
+				}
 			}
 		case t := <-ended:
 			switch running.Add(-1); {
 			case t.err == nil:
 				worked++
 				continue
+			case errors.Is(t.err, errGaveWay):
+				queue = append(queue, t.node)
 			case errors.Is(t.err, ErrSilent) && !silent[t.node] && len(nodes) > 1:
 				// Its name may have been slow to look up. The dial goes on while a few others have their turn.
 				silent[t.node], queue = true, slices.Insert(queue, min(Opinions, len(queue)), t.node)
