@@ -137,3 +137,16 @@ func (d *Destination) noteReturn(bank *Context, t *chain.Transfer) {
 	arrearsOf.Set(bank, d.Ledger, a)
 	d.noteRefusal(bank, t)
 }
+
+// sentAgain returns the destinations whose refusal only an echo has yet to end.
+func sentAgain(bank *View, h herald) (waiting []chain.LedgerID) {
+	for _, d := range h.Destinations {
+		if bank.Rules < chain.GuardedRules || d.Refusal == "" {
+			continue
+		}
+		if a, _ := arrearsOf.Get(bank, d.Ledger); a.Echo != 0 {
+			waiting = append(waiting, d.Ledger)
+		}
+	}
+	return waiting
+}

@@ -175,6 +175,9 @@ type CurrencyReport struct {
 	Destinations []Destination `json:"destinations"`
 	// Rulings counts the freezes and pauses, and their ends. A destination has been sent all once its Told is as high.
 	Rulings uint64 `json:"rulings,omitempty"`
+	// SentAgain are the destinations with a Refusal that have since been sent all that they refused, and have yet to answer.
+	// One on version 5 of the rules answers only if it refuses again.
+	SentAgain []chain.LedgerID `json:"sent_again,omitempty"`
 }
 
 // OwnCurrency is a query that every ledger answers.
@@ -184,6 +187,7 @@ var OwnCurrency = NewQuery("harbor-currency", func(v *View, _ struct{}) (Currenc
 		report.Issue, report.Paused = &issue, bans.Has(v.bank(), Ban{report.Asset, everyone})
 		h := heraldCell.Get(v.bank())
 		report.Destinations, report.Rulings = append(report.Destinations, h.Destinations...), h.Rulings
+		report.SentAgain = sentAgain(v.bank(), h)
 	}
 	return report, nil
 })

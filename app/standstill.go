@@ -60,14 +60,29 @@ func timeBan(bank *Context, account chain.Address, isBanned bool) {
 	stopwatches.Set(bank, account, after)
 }
 
+// A Stillness is a reading of how long an issuer has kept an account from paying. Store it whole, to compare with a later one.
+type Stillness struct {
+	// Currency is that of the ledger which timed it. A copy of a ledger has another, and starts timing afresh.
+	Currency chain.Asset
+	Total    chain.Duration
+}
+
+// Since returns the time that has been added after an earlier reading, which may be zero.
+func (s Stillness) Since(earlier Stillness) chain.Duration {
+	if earlier.Currency != s.Currency {
+		return s.Total
+	}
+	return s.Total - min(earlier.Total, s.Total)
+}
+
 // Standstill reports whether an account is frozen in the ledger's own currency, and for how long freezes and pauses have
 // kept it from paying in all. An application that sets a deadline for a payment should leave that time out, or the issuer
 // can make anyone miss it. It knows nothing before version 6 of Harbor's rules.
-func Standstill(v *View, account chain.Address) (isFrozen bool, total chain.Duration) {
+func Standstill(v *View, account chain.Address) (isFrozen bool, _ Stillness) {
 	if v.Rules < chain.GuardedRules || !everBanned.Get(v.bank()) {
-		return false, 0
+		return false, Stillness{}
 	}
 	paused, now := pausedFor(v.bank())
 	freezes := stopwatchOf(v.bank(), account)
-	return bans.Has(v.bank(), Ban{v.Currency(), account}), paused + freezes.at(now)
+	return bans.Has(v.bank(), Ban{v.Currency(), account}), Stillness{v.Currency(), paused + freezes.at(now)}
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -41,7 +42,7 @@ func (p *program) assetShowCommand() *cobra.Command {
 				console.Row(w, "Paused", "yes")
 			}
 			for _, d := range report.Destinations {
-				console.Row(w, "To "+p.lineName(command.Context(), d.Ledger), describeDestination(d, report.Rulings))
+				console.Row(w, "To "+p.lineName(command.Context(), d.Ledger), describeDestination(d, report.Rulings, slices.Contains(report.SentAgain, d.Ledger)))
 			}
 		})
 	}
@@ -64,14 +65,17 @@ func describeUnits(amount uint64, issue *app.Issue) string {
 	return fmt.Sprintf("%s (%s)", console.Amount(amount), strings.TrimSpace(written))
 }
 
-func describeDestination(d app.Destination, rulings uint64) string {
+func describeDestination(d app.Destination, rulings uint64, wasSentAgain bool) string {
 	text := "forbidden"
 	if d.Allowed {
 		text = "allowed"
 	}
-	if d.Refusal != "" {
+	switch {
+	case wasSentAgain:
+		text += ", but it refused the issuer's word (" + describeRefusal(d.Refusal) + "), and has yet to confirm the repeat, which takes version 6 of the rules; `harbor asset frozen` on it shows what holds"
+	case d.Refusal != "":
 		text += ", but the issuer's word has not got through: " + describeRefusal(d.Refusal)
-	} else if d.Told < rulings {
+	case d.Told < rulings:
 		text += fmt.Sprintf(", but up to %s freezes or unfreezes have yet to be sent", console.Amount(rulings-d.Told))
 	}
 	return text

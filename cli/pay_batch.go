@@ -209,6 +209,9 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 	if err := r.checkFunds(ctx, unpaid, status.Terms.Fee); err != nil {
 		return err
 	}
+	if err := r.checkBans(ctx); err != nil {
+		return err
+	}
 	checked := r.operationOfRows(ctx)
 	return r.batch.Pay(ctx, r.ledger, func(payment *payouts.Payment) (*chain.Tx, error) {
 		pay := r.pay(payment.To, payment.Amount)
@@ -267,6 +270,23 @@ func (r *batchRun) checkFunds(ctx context.Context, unpaid []*payouts.Payment, fe
 			return fmt.Errorf("the unpaid rows need %s with their fees, and %s holds %s, so fund it first",
 				describeFunds(needed[p], name), p.name, console.Amount(held.Value))
 		}
+	}
+	return nil
+}
+
+// checkBans refuses to spend a fee on every row of a batch that the issuer would fail whole.
+func (r *batchRun) checkBans(ctx context.Context) error {
+	if r.order.Asset == chain.ProviderID {
+		return nil
+	}
+	bans, err := client.Query(ctx, r.ledger, app.Bans, app.Ban{Asset: r.order.Asset, Account: r.order.From})
+	switch {
+	case err != nil:
+		return err
+	case bans.Value.Paused:
+		return errors.New("the issuer has paused the currency")
+	case slices.Contains(bans.Value.Frozen, r.order.From):
+		return fmt.Errorf("the issuer has frozen %s", r.from)
 	}
 	return nil
 }

@@ -200,6 +200,7 @@ func (p *program) transact(ctx context.Context, ledger *client.Ledger, tx *chain
 		return nil, explainRefusal(err)
 	}
 	if receipt.Succeeded() {
+		p.Done = fmt.Sprintf("transaction %v has succeeded in block %d of %s", receipt.ID, receipt.Height, receipt.Ledger)
 		return receipt, nil
 	}
 	if p.JSON {

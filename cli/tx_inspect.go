@@ -11,9 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harbor/app"
 	"harbor/app/schema"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/codec"
 	"harbor/internal/host/console"
 	"harbor/internal/node/queryprocess"
 )
@@ -40,6 +42,8 @@ type inspection struct {
 type decodedOperation struct {
 	operationText
 	Body chain.Bytes `json:"body"`
+	// Proposed are the operations that a proposal holds.
+	Proposed []decodedOperation `json:"proposed,omitempty"`
 }
 
 func (o decodedOperation) String() string {
@@ -97,18 +101,30 @@ func (r *inspection) describe(w io.Writer, book addressBook) {
 	}
 	for _, operation := range r.Operations {
 		console.Row(w, "Operation", operation)
+		for _, proposed := range operation.Proposed {
+			console.Row(w, "Proposed", proposed)
+		}
 	}
 }
 
 // decodeOperations is for somebody who may sign by what it shows. So it takes no single node's word for their forms.
-func (p *program) decodeOperations(ctx context.Context, ledger *client.Ledger, operations []chain.Operation) (decoded []decodedOperation) {
+func (p *program) decodeOperations(ctx context.Context, ledger *client.Ledger, operations []chain.Operation) []decodedOperation {
 	decode, err := p.decoderOf(ctx, ledger)
 	if err != nil {
 		fmt.Fprintf(p.Err, "The operations are not decoded: %v.\n", err)
 		decode = func(chain.Operation) json.RawMessage { return nil }
 	}
-	for _, operation := range operations {
-		decoded = append(decoded, decodedOperation{operationText{operation.Kind, decode(operation)}, operation.Body})
+	decodeAll := func(operations []chain.Operation) (decoded []decodedOperation) {
+		for _, operation := range operations {
+			decoded = append(decoded, decodedOperation{operationText: operationText{operation.Kind, decode(operation)}, Body: operation.Body})
+		}
+		return decoded
+	}
+	decoded := decodeAll(operations)
+	for i, operation := range operations {
+		if proposing, err := codec.Decode[app.Proposing](operation.Body); err == nil && operation.Kind == app.Propose.Kind() {
+			decoded[i].Proposed = decodeAll(proposing.Intent.Operations)
+		}
 	}
 	return decoded
 }

@@ -22,7 +22,7 @@ type position struct {
 var (
 	positions = app.NewMap[chain.Address, position]("l")
 	// stoodStill is how long the issuer had kept a borrower from paying, in all, by its position's Since.
-	stoodStill = app.NewMap[chain.Address, chain.Duration]("stood-still")
+	stoodStill = app.NewMap[chain.Address, app.Stillness]("stood-still")
 	// withheld is the interest that waits in the pool because the treasury was frozen.
 	withheld = app.NewCell[uint64]("withheld")
 )
@@ -31,9 +31,9 @@ var (
 func read(v *app.View, address chain.Address) account {
 	a := account{address: address, terms: termsOf(v)}
 	a.position, _ = positions.Get(v, address)
-	if a.isFrozen, a.standstill = app.Standstill(v, address); a.standstill > 0 {
+	if a.isFrozen, a.standstill = app.Standstill(v, address); a.standstill.Total > 0 {
 		before, _ := stoodStill.Get(v, address)
-		a.Since = a.Since.Add(a.standstill - min(before, a.standstill))
+		a.Since = a.Since.Add(a.standstill.Since(before))
 	}
 	return a
 }
@@ -73,7 +73,7 @@ type account struct {
 	address    chain.Address
 	terms      Terms
 	isFrozen   bool
-	standstill chain.Duration
+	standstill app.Stillness
 }
 
 func open(c *app.Context, address chain.Address) account {
@@ -120,9 +120,9 @@ func (a *account) save(c *app.Context, kind string, amount uint64, liquidator ch
 	if a.Principal == 0 {
 		a.Since = 0
 	}
-	if a.standstill > 0 && a.Principal > 0 {
+	if a.standstill.Total > 0 && a.Principal > 0 {
 		stoodStill.Set(c, a.address, a.standstill)
-	} else if a.standstill > 0 {
+	} else if a.standstill.Total > 0 {
 		stoodStill.Delete(c, a.address)
 	}
 	if a.position == (position{}) {

@@ -147,10 +147,22 @@ func TestBansFromBeforeVersionSixAreTimedFromTheMove(t *testing.T) {
 		w.Run(30 * chain.Second)
 		w.must(usd, "alice", order(false))
 		usd.Read(app.Namespace, func(v *app.View) {
-			_, total := app.Standstill(v, bob)
-			require.Equal(t, 30*chain.Second, total)
+			_, still := app.Standstill(v, bob)
+			require.Equal(t, 30*chain.Second, still.Total)
 		})
 	}
+}
+
+func TestADestinationOnVersionFiveIsSaidToHaveBeenSentAllAgain(t *testing.T) {
+	w, usd := newCrowded(t, chain.ProvenRules)
+	w.Provider.MoveTo, usd.MoveTo = chain.GuardedRules, chain.GuardedRules
+	freezeMany(usd, 700)
+	w.Run(15 * chain.Second)
+	require.Equal(t, "state_full", refusalOfQuill(usd))
+	w.limitQuill("16")
+	w.Run(chain.Minute)
+	require.Len(t, frozenOn(w.quill, usd.ID()), 700)
+	require.Equal(t, []chain.LedgerID{w.quill.ID()}, ledgertest.Ask(usd, app.OwnCurrency, struct{}{}).SentAgain)
 }
 
 // Blocks of release 0.4.0 must replay.

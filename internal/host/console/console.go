@@ -30,6 +30,9 @@ type Console struct {
 	// Applications are those that a consumer can run here, the builder's own first.
 	Applications []*app.Application
 
+	// Done is what the command has brought about so far, which a failure to print its result must not hide.
+	Done string
+
 	connection *home.Connection
 	// unlocked holds private keys by public key, since opening one takes a second and may ask a person.
 	unlocked sync.Map
@@ -49,6 +52,14 @@ func (c *Console) Connect() (_ *client.Client, err error) {
 // Print writes a command's result: with --json the value on one line, and otherwise what describe
 // writes. There, tabs line up columns, and other control characters are shown as escapes.
 func (c *Console) Print(value any, describe func(w io.Writer)) error {
+	err := c.write(value, describe)
+	if err != nil && c.Done != "" {
+		return fmt.Errorf("%s, but the output cannot be written: %w", c.Done, err)
+	}
+	return err
+}
+
+func (c *Console) write(value any, describe func(w io.Writer)) error {
 	if c.JSON {
 		return newEncoder(c.Out).Encode(value)
 	}

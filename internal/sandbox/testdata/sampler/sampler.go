@@ -139,8 +139,8 @@ var Standing = app.NewQuery("standing", func(v *app.View, account chain.Address)
 
 // Standstill tells whether an account is frozen, and has been for some time.
 var Standstill = app.NewQuery("standstill", func(v *app.View, account chain.Address) (bool, error) {
-	isFrozen, total := app.Standstill(v, account)
-	return isFrozen && total > 0, nil
+	isFrozen, still := app.Standstill(v, account)
+	return isFrozen && still.Total > 0, nil
 })
 
 type Signed struct{ Key, Message, Signature []byte }
