@@ -1,16 +1,31 @@
-# Five small finds
+# Five commands misled in small ways
 
-**Found by.** An independent tester (a model), whose report this is.
+**Found by.** An independent tester (a model).
 
-One script shows all five, 2 of 2 times. Its control leaves out each trigger, and passes.
+**How it showed.**
 
-| Name | Promise | What happens | Cause, and a fix |
-| --- | --- | --- | --- |
-| grouping-read-as-decimals | The manual | In a table with semicolons, `5,0000` (50,000 in groups of four) pays 5, and `1000,000` pays 1,000. Exit 0 | `ambiguous` in grants needs 1 to 3 digits and then exactly 3. Refuse three or more decimals |
-| rekeyed-officer-cannot-approve | The manual | Once an officer has replaced its own account's key, `account approve` takes an early approval from neither key. In one run by hand, the removed key could still give the last approval, and the new one could not | `signedSender.officer` takes the signing key's address as the officer. Let the command name the officer's account. It is kin to first-key-cannot-propose-or-cosign |
-| paid-but-fails | The manual | With its output on a full disk, `pay` pays, exits 1 and names no transaction. A retry would pay twice | `printReceipt` returns the bare error. Say that it is saved, with the id |
-| paused-batch-burns-fees | None directly | A batch of 2,000 rows in a paused currency pays nobody, spends 20,000 on fees, and advises another run | Preview a row first, or stop at the first `currency_paused` |
-| inspect-hides-proposed-payment | The manual | `tx inspect` shows a proposed payment's payee and amount only as bytes | `decodeOperations` does not go into `harbor-propose` |
+1. In a table with semicolons, `5,0000` paid 5.
+2. An officer that had replaced its own account's key could give no early approval.
+3. With its output on a full disk, `pay` paid, exited with 1 and named no transaction, so a retry would pay twice.
+4. A batch of 2,000 rows in a paused currency paid nobody, and spent 20,000 on fees.
+5. `tx inspect` showed a proposed payment only as bytes.
 
-**Open.** `bugs/run commands-mislead-in-small-ways` shows it, and is expected to fail. No fix has been tried.
-The first two rows have since been fixed, though an officer's new key cannot give the last approval.
+**Cause.**
+
+1. Only three digits after the mark counted as a possible group.
+2. The command took the signing key's address for the officer.
+3. A failure to print was returned bare.
+4. A batch checked the funds before it began, but not the issuer's bans.
+5. The decoder did not look inside a proposal.
+
+**Fix.**
+
+1. Three or more decimals are refused.
+2. The new key approves from the officer's account. It still cannot give the last approval.
+3. Every command that has had a transaction succeed names it, if its output then fails.
+4. A batch is refused if the currency is paused or the sender is frozen.
+5. The proposed operations are shown below the proposal, and as `proposed` in JSON.
+
+**Test.** `TestCommandsSayWhatTheyDidAndSpendNothingInVain` failed without each of the last three.
+
+**Cost.** One more query for a batch in any currency but the provider's. A pause that begins during a batch still costs the fees of the rows that follow.

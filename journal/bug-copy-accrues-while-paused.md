@@ -1,20 +1,13 @@
-# On a copy of a lending ledger, loans earn interest during a pause
+# On a copy of a lending ledger, loans earned interest during a pause
 
-**Found by.** An independent tester (a model), whose report this is.
+**Found by.** An independent tester (a model), who tried to break the fixes for issuers.
 
-**Kind.** An incomplete fix, which costs borrowers funds. It needs no old release.
+**How it showed.** A lending ledger was once paused, and later copied with `--copy --issuer`. During a pause of the copy, a debt grew by 256,850 in 8 s.
 
-**Promise.** docs/currencies.md:47: "a loan earns no interest while its borrower is frozen or the currency is paused".
+**Cause.** A loan stores the standstill that it has already been spared. A copy keeps that, but its own stopwatches start at zero, so nothing was spared until they had passed the old reading. Any builder's stored reading had the same fault.
 
-**Trigger.** A lending ledger was once paused for a time T, and a loan changed after that. The ledger is launched again with `--copy --issuer`, and the copy is paused.
+**Fix.** `app.Standstill` returns a `Stillness`, which names the currency whose ledger timed it. `Since` takes another currency's reading for none. The report suggested that a copy keep the stopwatches. But a copy has no time at which to stop those that run, and a launcher could then plant any total.
 
-**Expected.** The debt stands still. **Got.** It grew at the full rate: by 256,850 in 8 s. By reading, that lasts until the copy's bans add up to T.
+**Test.** `TestAPauseHoldsALoanStillOnACopyOfALedgerThatWasPausedForLonger` failed without the fix, and the tester's script passes.
 
-**Cause.** `firststate.Copy` drops the bank's stopwatches as inheritance, but keeps lending's `stood-still` entries. In `read` (`apps/lending/position.go`), `standstill - min(before, standstill)` is then 0 until the new total passes the old.
-Any builder's application that stores a reading of `app.Standstill` has the same trouble.
-
-**Fix.** Let a copy keep the stopwatches' totals, with none running, so that `Standstill` never goes back.
-
-**Repeats.** 2 of 2. The control never pauses the original, and passes.
-
-**Open.** `bugs/run copy-accrues-while-paused` shows it, and is expected to fail. No fix has been tried.
+**Cost.** Four bytes for each loan that has stood still. On a copy, a loan pays for pauses of the original since its last change, as it does for the time between the export and the launch.

@@ -1,19 +1,13 @@
-# `asset show` goes on saying that a freeze has not got through, if the destination is on version 5
+# `asset show` said that a freeze had not got through, when it had
 
-**Found by.** An independent tester (a model), whose report this is.
+**Found by.** An independent tester (a model), who tried to break the fixes for issuers.
 
-**Kind.** A wrong answer, and a small one: the manual says that a native program must be built with the validator's release. But the supervisor runs the old one.
+**How it showed.** The issuer's ledger was on version 6 of the rules, and a destination on 5. That refused a freeze for lack of room, and took it later. The warning stayed.
 
-**Promise.** docs/currencies.md: "`harbor asset show` warns until it has got through".
+**Cause.** Only an echo that comes back ends a refusal, and version 5 swallows it. The issuer's ledger cannot know what became of the repeat, and took silence for a refusal.
 
-**Trigger.** The issuer's ledger is on version 6. A destination stays on 5, since `[programs]` still names 0.4.0's program. It refuses a freeze for lack of room, and takes it once its limit is raised.
+**Fix.** The currency's report lists the destinations that have been sent all again and have yet to answer. `asset show` says just that, and names the command that reads the destination itself. Ending the warning after a wait was rejected, since a halted destination is silent too. Repeating the echo would fill a dead destination's queue.
 
-**Expected.** The warning ends. **Got.** 40 s after the freeze arrived, it still says "the issuer's word has not got through: the destination has no room".
+**Test.** `TestADestinationOnVersionFiveIsSaidToHaveBeenSentAllAgain` failed without the fix, and the tester's script passes.
 
-**Cause.** Only a returned echo clears `Refusal` (`app/arrears.go`). A ledger on version 5 swallows the echo, and by reading none is sent again while `Echo != 0` and nothing else is due, even after that ledger upgrades.
-
-**Fix.** Repeat an unanswered echo, or have the provider return it for a destination on version 5 once that has confirmed it.
-
-**Repeats.** 2 of 2. The control upgrades the destination's program too, and passes.
-
-**Open.** `bugs/run old-program-keeps-refusal` shows it, and is expected to fail. No fix has been tried.
+**Cost.** One more read in that query for each destination that has refused. The line stays until the destination is on version 6 and the issuer next freezes or pauses.
