@@ -178,3 +178,42 @@ func TestDowntimeIsWeighedAgainstTheSumOfThePeaksThatASweepHasYetToFind(t *testi
 		require.NoError(t, err)
 	}
 }
+
+// The provider rightly excuses this outage. An audit that is told of a higher slash for downtime must miss its penalty,
+// though more evidence keeps a sweep of the ban waiting until the record ends.
+func TestLaterEvidenceDoesNotPutOffTheDemandForAPenaltyForDowntime(t *testing.T) {
+	r := foundWithCloseSlashes(t, chain.NewestRules)
+	n, quill := r.net, r.net.Consumer("quill")
+	var evidence []*chain.Delivery
+	for range 12 {
+		n.Do("bob", delegate("v1", 1))
+		n.Run(2 * chain.Second)
+		evidence = append(evidence, quill.DoubleSign("v1", quill.Head().Height))
+	}
+	quill.Cut, quill.Absent = true, []string{"v1"}
+	n.Run(15 * chain.Second)
+	n.Provider.Offer(evidence[:2]...)
+	n.Step()
+	quill.Cut = false
+	for _, further := range evidence[2:] {
+		n.Provider.Offer(further)
+		n.Run(2 * chain.Second)
+	}
+	r.take(t)
+	require.Len(t, r.claims, 1)
+	_, err := r.audit()
+	require.NoError(t, err)
+
+	r.take(t)
+	own := &r.ledgers[chain.ProviderName].record
+	own.genesis = new(*own.genesis)
+	var launches []launch
+	for _, c := range n.Consumers {
+		launches = append(launches, launch{c.ID(), c.Genesis.Name, c.Genesis.ProviderHeight, r.lineages[c.Genesis.Name]})
+	}
+	checkers, _, err := providerCheckers(own, launches, r.claims)
+	require.NoError(t, err)
+	own.genesis.Settings.DowntimeSlash = 50 * chain.Percent
+	_, err = inspect(own, checkers)
+	require.ErrorContains(t, err, "proved downtime of v1, and it goes unpunished")
+}

@@ -287,19 +287,22 @@ func (p *penalties) slashSoFar(b *block, o *penalty) uint64 {
 }
 
 // mayBeExcused reports whether a ban may have excused a proof that has opened no penalty. Each is judged in the block that brings it,
-// or from version 6 of the rules once the ban's sweeps must have ended.
+// or from version 6 of the rules once the sweep that was then the ban's last must have ended.
 func (p *penalties) mayBeExcused(b *block, f *proof) bool {
 	if f.offence != provider.OffenceDowntime || !p.inbox.book.validators[f.validator].banned {
 		return false
 	}
 	ban := p.answered[charge{validator: f.validator, offence: provider.OffenceDoubleSign}]
-	if ban == nil || !f.binding || f.offered != b.Height && !f.isAdjourned || b.rules < chain.AssetRules {
+	if ban == nil || !f.binding || f.offered != b.Height && f.awaitedSweep == 0 || b.rules < chain.AssetRules {
 		return true
 	}
-	f.isAdjourned = b.rules >= chain.GuardedRules && ban.docket != nil && len(ban.proven) > 1 && (len(ban.waiting) > 0 || b.Height <= ban.deadline)
-	if f.isAdjourned {
+	if f.offered == b.Height && b.rules >= chain.GuardedRules && ban.docket != nil && len(ban.proven) > 1 {
+		f.awaitedSweep = ban.lastSweep()
+	}
+	if f.awaitedSweep > 0 && ban.mayStillSweep(b, f.awaitedSweep) {
 		return true
 	}
+	f.awaitedSweep = 0
 	// The ban's slash was no more than what is fixed by now, or than the fraction of a proof that awaits that.
 	most := p.slashSoFar(b, ban)
 	for _, other := range p.inbox.proofs[ban.charge] {

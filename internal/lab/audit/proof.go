@@ -17,8 +17,8 @@ type proof struct {
 	// binding means that the provider had to weigh it in that block. It may put off the tail of a
 	// long outbox, and the audit cannot always tell where a window of its own began.
 	binding bool
-	// isAdjourned means that it is downtime which waits for the sweeps of its offender's ban.
-	isAdjourned bool
+	// awaitedSweep, unless it is 0, is the sweep of its offender's ban that downtime waits for, counted from 1.
+	awaitedSweep int
 }
 
 // A charge is what one penalty answers.

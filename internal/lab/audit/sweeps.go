@@ -31,6 +31,8 @@ type docket struct {
 	isAnnounced         bool
 	// inherited means that earlier rules fixed a slash. What they left unpaid, the first sweep takes over.
 	inherited, swept bool
+	// sweeps counts those that have begun.
+	sweeps int
 }
 
 // named returns the penalty of a subject that begins "validator/offence", and the rest of that. With a height, it is
@@ -63,6 +65,20 @@ func (p *penalties) named(b *block, subject string) (o *penalty, rest string, _ 
 
 func (o *penalty) mayBeginSweep(b *block) bool {
 	return o.docket != nil && len(o.waiting) > 0 && b.Height >= o.since+slashDelay && (!o.swept || o.firm == 0)
+}
+
+// lastSweep returns the number of the sweep that takes the newest proven height.
+func (d *docket) lastSweep() int { return d.sweeps + min(len(d.waiting), 1) }
+
+// mayStillSweep reports whether the provider can have yet to act on the end of a sweep. It does so in the block after.
+func (o *penalty) mayStillSweep(b *block, number int) bool {
+	switch o.sweeps {
+	case number:
+		return b.Height <= o.deadline
+	case number + 1:
+		return b.Height == o.opened+slashDelay
+	}
+	return o.sweeps < number
 }
 
 // record checks that a height which a penalty records is proven, and new.
@@ -124,6 +140,7 @@ func (p *penalties) sweep(b *block, subject string) error {
 		}
 	}
 	o.collection, o.waiting, o.swept, o.opened = c, nil, true, b.Height-slashDelay
+	o.sweeps++
 	p.setDeadline(b, o)
 	p.sortOpen()
 	return nil
