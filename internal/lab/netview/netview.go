@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"harbor/api"
+	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/client/staking"
@@ -86,13 +88,45 @@ func (n *Network) Ledgers(ctx context.Context) ([]Ledger, error) {
 		if record.State == provider.StateLaunching {
 			continue
 		}
-		ledger := n.Open(record.Name, record.ID, record.Slot)
-		if len(n.entries) > 0 {
-			ledger = ledger.At(slices.DeleteFunc(ledger.Nodes(), func(node string) bool { return !n.isEntry(node) })...)
-		}
-		ledgers = append(ledgers, Ledger{ledger, record})
+		ledgers = append(ledgers, Ledger{n.Open(record.Name, record.ID, record.Slot), record})
+	}
+	if len(n.entries) == 0 {
+		return ledgers, nil
+	}
+	unlisted, err := n.unlistedEntries(ctx, ledgers)
+	if err != nil {
+		return nil, err
+	}
+	for i, ledger := range ledgers {
+		listed := slices.DeleteFunc(ledger.Nodes(), func(node string) bool { return !n.isEntry(node) })
+		ledgers[i].Ledger = ledger.At(append(listed, unlisted[ledger.Record.ID]...)...)
 	}
 	return ledgers, nil
+}
+
+// unlistedEntries asks the URLs that the profile lacks, such as a follower's, which ledger each serves.
+func (n *Network) unlistedEntries(ctx context.Context, ledgers []Ledger) (map[chain.LedgerID][]string, error) {
+	const answerWithin = 15 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	http := api.NewHTTPClient()
+	defer http.CloseIdleConnections()
+	unlisted := map[chain.LedgerID][]string{}
+	for _, entry := range n.entries {
+		if !strings.Contains(entry, "://") || slices.ContainsFunc(ledgers, func(l Ledger) bool { return slices.Contains(l.Nodes(), entry) }) {
+			continue
+		}
+		status, err := api.Dial(http, entry).GetStatus(ctx, &harborv1.GetStatusRequest{})
+		if err != nil {
+			return nil, fmt.Errorf("the node at %s does not say which ledger it serves (%w); start it, or leave it out", api.ShowURL(entry), err)
+		}
+		if status.Network != n.Profile().Network.String() {
+			return nil, fmt.Errorf("the node at %s serves another network; leave it out", api.ShowURL(entry))
+		}
+		id := chain.LedgerID(status.LedgerId)
+		unlisted[id] = append(unlisted[id], entry)
+	}
+	return unlisted, nil
 }
 
 // remembered lists the ledgers whose genesis the home holds. Consumers outlive a provider that is
