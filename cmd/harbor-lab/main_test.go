@@ -165,6 +165,12 @@ func TestAShortChaosPassesTheAudit(t *testing.T) {
 	require.Greater(t, play(t, "chaos", "--duration", "25s").Faults, 2)
 }
 
+// Release 0.4.0 fails this life, since its new hosts lose the retired ledger.
+func TestANetworkStillWorksAtTheEndOfADrawnLife(t *testing.T) {
+	result := play(t, "chaos", "--life", "--seed", "3", "--consumers", "2", "--rate", "10", "--only", "shared,gap,leave,retire,replace,full,distance,abandon")
+	require.EqualValues(t, 1, result.Audit.Checked(audit.Ends))
+}
+
 func TestANodeWithFewFilesOutlastsIdleConnections(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("it lowers the limit of a running process")
@@ -175,4 +181,7 @@ func TestANodeWithFewFilesOutlastsIdleConnections(t *testing.T) {
 func TestAStepThatDoesNotExistIsRefused(t *testing.T) {
 	refused(t, home.Home(t.TempDir()), "scenario hostile --only flood", "choose from api-floods")
 	refused(t, home.Home(t.TempDir()), "scenario chaos --only flood", "no steps")
+	refused(t, home.Home(t.TempDir()), "scenario chaos --life --only flood", "choose from gap")
+	refused(t, home.Home(t.TempDir()), "scenario chaos --life --only module", "needs --module")
+	refused(t, home.Home(t.TempDir()), "scenario downtime --life", "draws no life")
 }

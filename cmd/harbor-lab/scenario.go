@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -20,15 +21,22 @@ func (l lab) scenarioCommand() *cobra.Command {
 		if len(s.Steps) > 0 {
 			long += fmt.Sprintf("\n  %16ssteps: %s", "", strings.Join(s.Steps, ", "))
 		}
+		if s.Life != nil {
+			long += fmt.Sprintf("\n  %16swith --life: %s", "", strings.Join(s.Life.Steps, ", "))
+		}
 	}
 	command := &cobra.Command{
 		Use:   "scenario NAME",
 		Short: "Start a devnet, run load and faults on it, and audit it",
 		Long:  long,
 		Example: `  harbor-lab scenario evidence-flood
-  harbor-lab scenario chaos --seed 7 --duration 60s`,
+  harbor-lab scenario chaos --seed 7 --duration 60s
+  harbor-lab scenario chaos --life --module auction.wasm --old-program ../harbor-0.4.0/bin/harbor`,
 		Args: console.Arguments("NAME"),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if !options.Life && options.Module+options.OldProgram != "" {
+				return errors.New("--module and --old-program need --life")
+			}
 			var err error
 			if options.Program, err = harborProgram(options.Program); err != nil {
 				return err
@@ -51,6 +59,9 @@ func (l lab) scenarioCommand() *cobra.Command {
 	flags.BoolVar(&options.IgnorePace, "ignore-pace", false, "report missed bounds on speed without failing, as on a busy machine")
 	flags.BoolVar(&options.Discard, "discard", false, "delete the devnet's data if the scenario passes")
 	flags.StringVar(&options.Program, "program", "", "the `path` of harbor (default beside this program)")
+	flags.BoolVar(&options.Life, "life", false, "in chaos, also draw the network's features and its operators' acts")
+	flags.StringVar(&options.Module, "module", "", "with --life, the `file` of a module that takes payments, to launch")
+	flags.StringVar(&options.OldProgram, "old-program", "", "with --life, the `path` of the last release's harbor, to start on and upgrade from")
 	seedFlag(command, &options.Seed)
 	return command
 }

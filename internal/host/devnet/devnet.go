@@ -109,9 +109,12 @@ func (d *Devnet) Wait(ctx context.Context) error {
 // Stop ends a devnet that is not detached, and waits until all its processes are gone.
 func (d *Devnet) Stop() { d.keeper.Stop(keeperGrace) }
 
+// Keeper returns the id of the process that starts a devnet's supervisors and signers again, or 0 if the devnet is down.
+func Keeper(h home.Home) (pid int, _ error) { return home.Holder(lockPath(h)) }
+
 // Running reports whether a home's devnet is up, or on its way up or down.
 func Running(h home.Home) (bool, error) {
-	pid, err := home.Holder(lockPath(h))
+	pid, err := Keeper(h)
 	return pid != 0, err
 }
 

@@ -44,7 +44,8 @@ func (a *auditor) fixEnd(ctx context.Context, s *subject) error {
 		s.known = max(s.known, seen.Height)
 	}
 	s.survey = a.surveyThrough(ctx, s, s.known)
-	if len(s.survey.witnesses) == 0 {
+	// Without a block there is no later state to ask for.
+	if s.survey.height() == 0 {
 		return ctx.Err()
 	}
 	urls := make([]string, len(s.survey.witnesses))

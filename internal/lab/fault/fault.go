@@ -63,6 +63,8 @@ func (d *Devnet) Nodes(ctx context.Context, s Selection) ([]supervisor.Node, err
 // An Action is a fault or its cure. It returns the nodes that it hit.
 type Action func(*Devnet, context.Context, Selection) ([]supervisor.Node, error)
 
+var errNotRunning = errors.New("the devnet is not running; start it with `harbor devnet up`")
+
 // order gives one order to the supervisor of each selected validator, all at once.
 func (d *Devnet) order(ctx context.Context, s Selection, give func(c supervisor.Control, validator string) error) ([]supervisor.Node, error) {
 	nodes, err := d.Nodes(ctx, s)
@@ -76,7 +78,7 @@ func (d *Devnet) order(ctx context.Context, s Selection, give func(c supervisor.
 		}
 	}
 	if err := group.Wait(); errors.Is(err, supervisor.ErrNotRunning) && !d.plan.Spread {
-		return nil, errors.New("the devnet is not running; start it with `harbor devnet up`")
+		return nil, errNotRunning
 	} else if err != nil {
 		return nil, err
 	}

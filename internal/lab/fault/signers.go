@@ -28,7 +28,7 @@ func (d *Devnet) SignalSigner(validator string, signal syscall.Signal) error {
 	return err
 }
 
-// A Wire lies between one host and its remote signer. While it is cut nothing passes, and neither end is told.
+// A Wire lies between one host and its remote signer, or its peers. While it is cut nothing passes, and neither end is told.
 type Wire struct {
 	IsCut  atomic.Bool
 	oneWay time.Duration
@@ -50,21 +50,26 @@ func (d *Devnet) LayWire(ctx context.Context, host string, roundTrip time.Durati
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { _ = listener.Close() }) // Nothing rests on it.
 	w := &Wire{oneWay: roundTrip / 2}
-	go func() {
-		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-			go w.join(ctx, near, signer)
-		}
-	}()
+	w.serve(ctx, listener, signer)
 	// The supervisor reads the file only at a restart, so the devnet can later be started again without the wire.
 	config.Signer = remotesigner.NewAddress(identity, listener.Addr().String())
 	return w, errors.Join(config.Save(h), devnet.Control(d.home, host).Roll(ctx), direct.Save(h))
 }
 
+// serve carries a listener's connections to an address, until ctx ends.
+func (w *Wire) serve(ctx context.Context, listener net.Listener, address string) {
+	context.AfterFunc(ctx, func() { _ = listener.Close() }) // Nothing rests on it.
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go w.join(ctx, near, address)
+		}
+	}()
+}
+
 // join ignores errors, since either end sees them as the end of its connection.
-func (w *Wire) join(ctx context.Context, near net.Conn, signer string) {
-	far, err := net.Dial("tcp", signer)
+func (w *Wire) join(ctx context.Context, near net.Conn, address string) {
+	far, err := net.Dial("tcp", address)
 	if err != nil {
 		_ = near.Close()
 		return

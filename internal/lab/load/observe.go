@@ -84,7 +84,7 @@ func (d *driver) askAround(http *http.Client) {
 	choices, urls := newDraw(rng, d.target.Accounts, nil), ledger.Nodes()
 	var sample chain.TxID
 	for sleep.For(ctx, askEvery*time.Duration(config.Shares)) {
-		node := api.Dial(http, urls[rng.IntN(len(urls))])
+		node := api.DialLedger(http, urls[rng.IntN(len(urls))], ledger.Domain().Ledger)
 		read := history.Read{Account: choices.account().Address, MinHeight: ledger.Seen()}
 		if readBalance(ctx, node, &read) == nil {
 			config.History.Read(ledger.Domain(), read)

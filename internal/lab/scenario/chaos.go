@@ -28,6 +28,7 @@ var chaos = &Scenario{
 		o.Standby, o.Delegations = 2, 1000
 	},
 	play: playChaos,
+	Life: chaosWithLife,
 }
 
 // rejoinWithin is how long even a wiped node may take to vote again.
@@ -39,9 +40,10 @@ type havoc struct {
 	cures []cure
 	// A validator that lost data counts toward the faulty third until it has a block from after the
 	// loss. One at a time stays under a third, and no key is misused meanwhile.
-	amnesiac  fault.Selection
-	lostAt    time.Time
-	offenders []string
+	amnesiac      fault.Selection
+	lostAt        time.Time
+	offenders     []string
+	mostOffenders int
 }
 
 // A cure is due at a time since the start.
@@ -102,23 +104,9 @@ func playChaos(s *stage) error {
 	if err := s.startLoad(); err != nil {
 		return err
 	}
-	h, start := &havoc{stage: s}, time.Now()
-	for _, b := range drawBlows(s.rng, s.Duration, s.plan.Names(), s.ledgers) {
-		if err := h.runUntil(start, b.at); err != nil {
-			return err
-		}
-		if err := b.strike(h, b); err != nil {
-			return err
-		}
-	}
-	if err := h.runUntil(start, s.Duration); err != nil {
+	h := &havoc{stage: s, mostOffenders: s.plan.Standby}
+	if err := h.deal(drawBlows(s.rng, s.Duration, s.plan.Names(), s.ledgers)); err != nil {
 		return err
-	}
-	s.say("mending everything")
-	for _, c := range h.cures {
-		if err := s.mend(c.action, c.selection); err != nil {
-			return err
-		}
 	}
 	took, err := s.awaitWork(fault.Selection{})
 	if err != nil {
@@ -132,6 +120,29 @@ func playChaos(s *stage) error {
 	strangers := slices.DeleteFunc(slices.Clone(penalties), func(p provider.Penalty) bool { return slices.Contains(h.offenders, p.Validator) })
 	s.expect(len(strangers) == 0, "%d validators were made to double-sign; there are %d penalties, %d of them for others", len(h.offenders), len(penalties), len(strangers))
 	return err
+}
+
+// deal strikes each blow at its time, and mends everything once the duration is over.
+func (h *havoc) deal(blows []*blow) error {
+	start := time.Now()
+	for _, b := range blows {
+		if err := h.runUntil(start, b.at); err != nil {
+			return err
+		}
+		if err := b.strike(h, b); err != nil {
+			return err
+		}
+	}
+	if err := h.runUntil(start, h.Duration); err != nil {
+		return err
+	}
+	h.say("mending everything")
+	for _, c := range h.cures {
+		if err := h.mend(c.action, c.selection); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // runUntil applies the cures that fall due before a time, and waits for it.
@@ -218,7 +229,7 @@ func (h *havoc) withinBudget() bool {
 // doubleSign is passed over when the ledger or the validator is in no state for it.
 func (h *havoc) doubleSign(b *blow) error {
 	offender := b.validators[0]
-	if len(h.offenders) == h.plan.Standby || slices.Contains(h.offenders, offender) || !h.withinBudget() {
+	if len(h.offenders) == h.mostOffenders || slices.Contains(h.offenders, offender) || !h.withinBudget() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, 3*time.Second)

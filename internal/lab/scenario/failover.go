@@ -227,7 +227,7 @@ func takeOverInAHalt(d *drill) error {
 	}
 	var last uint64
 	err := d.await(ledger.Name()+" has halted on every host", recoverWithin, func() (bool, error) {
-		reports, err := d.reportsOf(ledger, d.plan.HostNames())
+		reports, err := reportsOf(d.stage, ledger, d.plan.HostNames())
 		if err != nil {
 			return false, err
 		}
@@ -263,9 +263,9 @@ func takeOverInAHalt(d *drill) error {
 }
 
 // reportsOf returns what each host's node of a ledger says of itself.
-func (d *drill) reportsOf(ledger netview.Ledger, hosts []string) (reports []*supervisor.Report, _ error) {
+func reportsOf(s *stage, ledger netview.Ledger, hosts []string) (reports []*supervisor.Report, _ error) {
 	for _, host := range hosts {
-		status, err := devnet.Control(d.home, host).Status(d.ctx)
+		status, err := devnet.Control(s.home, host).Status(s.ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -307,7 +307,7 @@ func rollAllBack(d *drill) error {
 	}
 	var reports []*supervisor.Report
 	if err := d.await("the primaries answer", recoverWithin, func() (_ bool, err error) {
-		reports, err = d.reportsOf(ledger, primaries.Validators)
+		reports, err = reportsOf(d.stage, ledger, primaries.Validators)
 		return true, err
 	}); err != nil {
 		return err

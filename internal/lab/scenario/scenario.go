@@ -28,6 +28,10 @@ type Options struct {
 	Sizes
 	// Only names the steps to play, of a scenario that has some. None means all.
 	Only []string
+	// Life also draws the network's features and its operators' acts. Module is a module's file to launch then, and
+	// OldProgram an earlier release's harbor to start on.
+	Life               bool
+	Module, OldProgram string
 	// IgnorePace reports a missed bound on speed without failing.
 	IgnorePace bool
 	// Discard deletes the devnet's home after a pass.
@@ -51,12 +55,16 @@ type Scenario struct {
 	Name, Summary string
 	// Steps names the parts that Options.Only can choose from.
 	Steps []string
+	// Life is what Options.Life plays instead, if the scenario has that.
+	Life  *Scenario
 	sizes Sizes
 	// leastValidators is the smallest network that survives the trouble.
 	leastValidators int
 	// prepare adjusts the devnet's options, and play tells the story.
 	prepare func(*devnet.Options, Sizes)
 	play    func(*stage) error
+	// found, if set, has the last word on how the devnet starts in a folder.
+	found func(*devnet.Start, home.Home, Options) error
 }
 
 // All lists the scenarios.
@@ -97,7 +105,7 @@ const defaultRate = 200
 // Run plays the scenario of a name. Once its devnet has started there is a result, also with an
 // error. No process outlives the call.
 func Run(ctx context.Context, name string, options Options) (*Result, error) {
-	s, err := find(name, &options.Sizes)
+	s, err := find(name, options.Life, &options.Sizes)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +120,11 @@ func Run(ctx context.Context, name string, options Options) (*Result, error) {
 		return nil, err
 	}
 	h := home.Home(folder)
+	if s.found != nil {
+		if err := s.found(&start, h, options); err != nil {
+			return nil, err
+		}
+	}
 	options.Progress("%s with seed %d: starting %d validators and %d consumers in %s", name, options.Seed, start.Validators, start.Consumers, h)
 	running, err := devnet.Up(ctx, h, start)
 	if err != nil {
@@ -127,7 +140,7 @@ func Run(ctx context.Context, name string, options Options) (*Result, error) {
 }
 
 // find returns a scenario, and fills in its own sizes where none are given.
-func find(name string, sizes *Sizes) (*Scenario, error) {
+func find(name string, withLife bool, sizes *Sizes) (*Scenario, error) {
 	var names []string
 	for _, s := range All {
 		names = append(names, s.Name)
@@ -137,6 +150,11 @@ func find(name string, sizes *Sizes) (*Scenario, error) {
 		return nil, fmt.Errorf("there is no scenario %.40q; choose from %s", name, strings.Join(names, ", "))
 	}
 	s := All[i]
+	if withLife {
+		if s = s.Life; s == nil {
+			return nil, fmt.Errorf("%s draws no life; leave out --life", name)
+		}
+	}
 	*sizes = Sizes{
 		cmp.Or(sizes.Validators, s.sizes.Validators), cmp.Or(sizes.Consumers, s.sizes.Consumers), cmp.Or(sizes.Rate, s.sizes.Rate, defaultRate),
 		cmp.Or(sizes.Duration, s.sizes.Duration), cmp.Or(sizes.Size, s.sizes.Size),

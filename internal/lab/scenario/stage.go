@@ -84,7 +84,7 @@ func (s *stage) open() (err error) {
 	if s.plan, err = devnet.Load(s.home); err != nil {
 		return err
 	}
-	s.operators = make([]chain.PrivateKey, s.Validators)
+	s.operators = make([]chain.PrivateKey, s.plan.Operators())
 	for i := range s.operators {
 		if s.operators[i], err = s.home.Key(devnet.Name(i)); err != nil {
 			return err
@@ -283,12 +283,23 @@ func (s *stage) atWork(selection fault.Selection, since time.Time) (bool, error)
 		}
 		for _, node := range status.Nodes {
 			selected := len(selection.Ledgers) == 0 || slices.Contains(selection.Ledgers, node.Ledger)
-			if selected && (!node.Report.Working() || node.Report.Halted || node.Report.Time <= chain.TimeOf(since)) {
+			if selected && !isAtWork(node, since) {
 				return false, fmt.Errorf("%s of %s: %s", node.Ledger, name, node.Condition())
 			}
 		}
 	}
 	return true, nil
+}
+
+// isAtWork asks of a retired ledger's node only that its end is settled, and that it runs.
+func isAtWork(node supervisor.Node, since time.Time) bool {
+	switch {
+	case node.Retired:
+		return isFiller(node.Ledger) || node.Report != nil && !node.AwaitsEnd
+	case !node.Report.Working():
+		return false
+	}
+	return !node.Report.Halted && node.Report.Time > chain.TimeOf(since)
 }
 
 // awaitWork waits until the selected nodes are back at work, and returns how long that took.
