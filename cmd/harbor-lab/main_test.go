@@ -165,7 +165,7 @@ func TestAShortChaosPassesTheAudit(t *testing.T) {
 	require.Greater(t, play(t, "chaos", "--duration", "25s").Faults, 2)
 }
 
-// Release 0.4.0 fails this life, since its new hosts lose the retired ledger.
+// Release 0.4.0 fails this life, since no pause reaches its full ledger.
 func TestANetworkStillWorksAtTheEndOfADrawnLife(t *testing.T) {
 	result := play(t, "chaos", "--life", "--seed", "3", "--consumers", "2", "--rate", "10", "--only", "shared,gap,leave,retire,replace,full,distance,abandon")
 	require.EqualValues(t, 1, result.Audit.Checked(audit.Ends))
