@@ -52,7 +52,7 @@ type EventFilter struct {
 	// Follow goes on with new blocks, through any outage, until the context ends.
 	Follow bool
 	// OneLedger ends with a retired ledger's last block, and leaves out its successors. It needs no provider,
-	// and also gives the blocks that a takeover has undone.
+	// and also gives the blocks that a takeover has undone. A name's predecessors still come first, as without it.
 	OneLedger bool
 	// Waiting, if set, is told why a follower cannot go on, at each try.
 	Waiting func(cause error)

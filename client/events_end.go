@@ -50,7 +50,7 @@ func (r *eventReader) highestGiven() uint64 {
 
 // awaitEnd takes the reader's end from the inquiry that began when it came.
 func (r *eventReader) awaitEnd(ctx context.Context) error {
-	if !r.filter.OneLedger {
+	if !r.isOnItsOneLedger() {
 		if err := r.take(r.inquiry.Fate(ctx)); err != nil {
 			return err
 		}
@@ -92,7 +92,7 @@ func (r *eventReader) findUnnamedHandover(ctx context.Context) error {
 // ledger's last blocks, and more events may be on its successor.
 func (r *eventReader) checkFate(ctx context.Context) error {
 	switch {
-	case r.filter.OneLedger:
+	case r.isOnItsOneLedger():
 		r.fate = new(standing.Fate)
 		return nil
 	case r.fate == nil:

@@ -58,6 +58,8 @@ type eventReader struct {
 	name string
 	// askedID is that of the ledger on which Events was called.
 	askedID chain.LedgerID
+	// oneLedger is where a reader with OneLedger stops, if it may begin on an earlier one.
+	oneLedger chain.LedgerID
 	stay
 }
 
@@ -90,7 +92,8 @@ func (r *eventReader) start(ctx context.Context, asked *Ledger) error {
 	for {
 		l, err := asked.ledgerOf(ctx, r.filter.After)
 		if err == nil && !r.filter.After.hasID() {
-			l, err = r.firstLedger(ctx, l)
+			r.oneLedger = l.domain.Ledger
+			l, err = l.holderAt(ctx, r.filter.Since)
 		}
 		if err == nil {
 			r.enter(l, r.filter.After)
@@ -105,12 +108,9 @@ func (r *eventReader) start(ctx context.Context, asked *Ledger) error {
 	}
 }
 
-// firstLedger returns where a reader starts whose cursor names no ledger.
-func (r *eventReader) firstLedger(ctx context.Context, asked *Ledger) (*Ledger, error) {
-	if r.filter.OneLedger {
-		return asked, asked.checkCovers(ctx, r.filter.Period)
-	}
-	return asked.holderAt(ctx, r.filter.Since)
+// isOnItsOneLedger is false while a reader of one ledger is still on a predecessor that had the name.
+func (r *eventReader) isOnItsOneLedger() bool {
+	return r.filter.OneLedger && r.ledger.domain.Ledger >= r.oneLedger
 }
 
 // waitOut returns err, unless that is an outage and the reader a follower.
@@ -225,7 +225,7 @@ func (r *eventReader) next(ctx context.Context) (_ []EventPage, more bool, _ err
 func (r *eventReader) leave(ctx context.Context) (_ []EventPage, more bool, _ error) {
 	successor := r.fate.Successor
 	switch {
-	case r.filter.OneLedger && r.ledger.byName:
+	case r.isOnItsOneLedger() && r.ledger.byName:
 		return nil, false, r.checkStillNamed(ctx)
 	case successor == nil:
 		if err := r.checkName(); err != nil || !r.filter.Follow {
@@ -238,6 +238,9 @@ func (r *eventReader) leave(ctx context.Context) (_ []EventPage, more bool, _ er
 	if err := next.client.checkUnpinned(next, r.askedID); err != nil {
 		return nil, false, err
 	}
+	if successor.ID == r.oneLedger && r.filter.OneLedger {
+		next.named()
+	}
 	r.enter(next, Cursor{})
 	// This page lets the caller store that the predecessor is done with, whose nodes will not run for ever.
 	return []EventPage{{Cursor: r.filter.After}}, true, nil
@@ -245,7 +248,7 @@ func (r *eventReader) leave(ctx context.Context) (_ []EventPage, more bool, _ er
 
 // checkStillNamed is for a reader of one ledger, which has not asked the provider before its end.
 func (r *eventReader) checkStillNamed(ctx context.Context) error {
-	if !r.filter.OneLedger || !r.ledger.byName || r.filter.Follow {
+	if !r.isOnItsOneLedger() || !r.ledger.byName || r.filter.Follow {
 		return nil
 	}
 	fate, err := r.inquiry.Fate(ctx)

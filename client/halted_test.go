@@ -2,11 +2,16 @@ package client_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/app"
+	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/engine"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server/servertest"
 )
 
 func TestAHaltIsNotReportedBeforeEveryNodeIsAsked(t *testing.T) {
@@ -26,4 +31,19 @@ func TestAHaltIsNotReportedBeforeEveryNodeIsAsked(t *testing.T) {
 		require.NoError(t, sender.Send(w.payment(quill, amount+1, 0), 0, func(_ *client.Receipt, err error) { outcome <- err }))
 		require.NoError(t, <-outcome)
 	}
+}
+
+func TestALedgerThatHaltsForWantOfTheProviderAnswersUntilItCouldHaveBeenRetired(t *testing.T) {
+	t.Parallel()
+	settings := chain.DefaultSettings()
+	settings.TrustPeriod = 10 * chain.Minute
+	w := serveWorld(t, servertest.NewUnder(t, time.Hour, settings))
+	w.Edit(func(n *ledgertest.Network) { n.Step() })
+	w.provider.Kill()
+	quill := w.connect(w.profile(), client.Options{}).Open("quill", 1, 1)
+	answer, err := client.Query(t.Context(), quill, app.Balance, app.BalanceRequest{Account: alice.Address()})
+	require.NoError(t, err)
+	require.NotZero(t, answer.Value)
+	_, err = quill.QueryUnverified(t.Context(), "supply", []byte("{}"))
+	require.NoError(t, err)
 }

@@ -32,7 +32,7 @@ func (l *Ledger) holderAt(ctx context.Context, t chain.Time) (*Ledger, error) {
 	return l, err
 }
 
-// checkCovers is for a reader of one ledger. It fails if a period begins, or ends, while the name meant a predecessor.
+// checkCovers is for a statement, which is of one ledger. It fails if a period begins, or ends, while the name meant a predecessor.
 func (l *Ledger) checkCovers(ctx context.Context, p Period) error {
 	if p == (Period{}) {
 		return nil

@@ -37,12 +37,25 @@ func TestANameDoesNotHideItsPredecessorsEvents(t *testing.T) {
 
 	_, _, err = readEvents(t, quill, client.EventFilter{})
 	require.ErrorContains(t, err, "its successor's start at 0:0@2", "no node of the predecessor is in reach")
-	_, _, err = readEvents(t, quill, client.EventFilter{OneLedger: true, Period: client.Period{Since: start}})
-	require.ErrorContains(t, err, "reaches back")
+	periods := []client.Period{{}, {Since: start}, {Until: chain.TimeOf(time.Now())}}
+	for _, period := range periods {
+		deposits, _, err := readEvents(t, quill, client.EventFilter{OneLedger: true, Period: period})
+		require.Error(t, err)
+		require.Empty(t, deposits)
+	}
 	for _, err := range client.Statement(t.Context(), quill, client.StatementRequest{Account: bob, Period: client.Period{Since: start}}) {
 		require.ErrorContains(t, err, "reaches back")
 	}
 	deposits, _, err := readEvents(t, quill, client.EventFilter{Period: client.Period{Since: launchedAt}})
 	require.NoError(t, err)
 	require.Len(t, deposits, 1)
+
+	profile.URLs["quill"] = append(profile.URLs["quill"], w.good.URL)
+	quill, err = w.connect(profile, client.Options{}).Ledger(t.Context(), "quill")
+	require.NoError(t, err)
+	for _, period := range periods {
+		deposits, _, err = readEvents(t, quill, client.EventFilter{OneLedger: true, Period: period})
+		require.NoError(t, err)
+		require.Len(t, deposits, 2)
+	}
 }

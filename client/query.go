@@ -17,7 +17,8 @@ type Answer[T any] = verify.Answer[T]
 
 // Query runs a query on the newest state. A node sends a proof of what the query reads, and the
 // query runs here, over that proof. So its own errors, such as app.ErrNotFound, are proven too.
-// A consumer that has halted may have ended at an earlier block. If the provider does not say, the error is ErrUnknownStanding.
+// A consumer that has been halted for half a maturity_period may have ended at an earlier block.
+// If the provider does not say, the error is ErrUnknownStanding.
 func Query[Request, Value any](ctx context.Context, l *Ledger, query *app.Query[Request, Value], request Request) (Answer[Value], error) {
 	if err := l.ready(ctx); err != nil {
 		return Answer[Value]{}, err

@@ -100,3 +100,45 @@ func TestADeliveredTransferIsNotCalledInFlightWhenItsDestinationFallsSilent(t *t
 	require.NoError(t, err)
 	require.Equal(t, transfers.Unknown, progress.Status)
 }
+
+func TestATransferIsFinalOnlyInABlockThatNoVoteCanGiveUp(t *testing.T) {
+	for status, c := range map[string]struct{ from, to chain.LedgerID }{transfers.Delivered: {0, 1}, transfers.Returned: {1, 9}} {
+		for name, settle := range map[string]func(*ledgertest.Network){
+			"read": func(n *ledgertest.Network) {
+				n.Consumer("quill").Cut = false
+				n.Step()
+			},
+			"ended": func(n *ledgertest.Network) {
+				n.Pass(provider.Motion{Retire: new(chain.LedgerID(1))})
+				n.RunUntil(chain.Day, func() bool {
+					return ledgertest.Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: 1}).State == provider.StateRetired
+				})
+				n.Close("quill")
+			},
+		} {
+			t.Run(status+" and "+name, func(t *testing.T) {
+				w := hourOldWorld(t)
+				var sent chain.Transfer
+				w.Edit(func(n *ledgertest.Network) {
+					quill := n.Consumer("quill")
+					n.Step()
+					result := []*ledgertest.Ledger{n.Provider, quill}[c.from].Send("alice", app.SendTransfer.With(app.Remittance{Ledger: c.to, To: bob, Asset: c.from, Amount: 5}))
+					n.RunUntil(chain.Minute, func() bool { return ledgertest.Ask(quill, app.TraceTransfer, app.TransferID{}).Received > 0 })
+					sent, _ = chain.TransferOf(result.Events[1])
+					quill.Cut = true
+				})
+				track := func() string {
+					client := w.connect(w.profile(), client.Options{})
+					from, err := client.LedgerByID(t.Context(), c.from)
+					require.NoError(t, err)
+					progress, err := transfers.Track(t.Context(), client, from, sent)
+					require.NoError(t, err)
+					return progress.Status
+				}
+				require.Equal(t, transfers.InFlight, track())
+				w.Edit(settle)
+				require.Equal(t, status, track())
+			})
+		}
+	}
+}

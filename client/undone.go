@@ -98,7 +98,10 @@ func fromKeptBlock[Value any](ctx context.Context, l *Ledger, query func() (Answ
 	if answer.Height == 0 || l.verifier.IsProvider() || verify.IsLeased(answer) {
 		return answer, err
 	}
-	if unknown := l.tracker.FindEnd(ctx); unknown != nil {
+	if verify.PrecedesRetirement(answer) {
+		// Only clocks that are all slow can hide an end, so the provider may stay silent.
+		_, _ = nodes.Briefly(ctx, l.tracker.Glimpse)
+	} else if unknown := l.tracker.FindEnd(ctx); unknown != nil {
 		return Answer[Value]{}, fmt.Errorf("the answer is from block %d, which may have been undone: %w", answer.Height, unknown)
 	}
 	if l.verifier.CheckCounts(answer.Height) != nil {

@@ -33,7 +33,7 @@ Go also goes by the newest block of the provider that it has seen. Otherwise the
 
 The block's own time matters because validators who missed a retirement can add a block for a late packet. That block looks recent, and is past the end.
 
-A running ledger now takes no further call even at 10 s blocks, where half of the answers used to look old. The price is that a halted ledger cannot be queried while the provider is down.
+A running ledger now takes no further call even at 10 s blocks, where half of the answers used to look old. The price was that a halted ledger could not be queried while the provider was down, [which is now mended](bug-halt-without-provider-answers-nothing.md).
 With the default `trust_period`, the provider must be down for a day before a ledger halts for that reason.
 
 Nodes of 0.3.0 give no lease, so their answers are still judged by the 5 s, but silence now fails there too. From version 5 of the rules, which the proof shows, Go demands the lease.
@@ -45,7 +45,7 @@ Every node that is left says the same in both. So any answer that tells `undone`
 
 **A slow clock together with a lying node.** Let a new client make one query of a running ledger at noon, and record the answer. It must accept that answer without a further call.
 Days later a vote gives the block up. Now let a new client with the same profile, whose clock shows that same noon, ask a node that replays the recording. It sees exactly what the first one saw, so it accepts too.
-The clock must be slow by over a maturity period, which is five days by default. An honest node whose clock has the same fault acts like that liar.
+The clock must be slow by over a maturity period, which is five days by default, or half of that if the provider is silent. An honest node whose clock has the same fault acts like that liar.
 Only a nonce tells the two apart. A program that cannot trust its clock calls `CheckKept` with the answer's height in Go, or `standing()` first in TypeScript.
 
 ## Tests

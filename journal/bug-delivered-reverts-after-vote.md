@@ -1,19 +1,16 @@
-# `transfer show` says `delivered`, and later `in_flight`
+# `transfer show` said `delivered`, and later `in_flight`
 
-**Found by.** An independent tester (a model), whose report this is.
+Found by an independent tester (a model).
 
-**Kind:** wrong answer. **Promise:** The manual, "the last two never change"; the command's help says "proven and final". Neither has an exception.
+**How it showed.** A transfer arrived in a block that the provider had not read. Three of four hosts were then restored from backups, and a vote ended the ledger before that block. The status went back to `in_flight`, though the manual calls `delivered` final.
 
-**Trigger (rare):** a transfer arrives in a block that the provider has not read, and a vote (`consumer end --force`) later gives that block up. The script restores three of four hosts from backups, and stalls the provider only to widen the window.
+**Cause.** Both clients took the destination's word for an arrival, and the origin's for a return. But a vote on a ledger's end may give up any block that the provider has not read.
 
-**Got:** `delivered`, then after the end `in_flight`, with the recipient's balance 0. The funds wait for a successor. By reading, the successor may refuse them (frozen, `state_full`), which ends as `returned`.
-The manual permits the loss of the block, but receipts got a status for that (`undone`), and transfers did not.
+**Fix.** A transfer stays `in_flight`, waiting for the provider, until the provider's books have dropped it, or the ledger's recorded end includes it. Relays now bring the news of an arrival to the provider at once, where they used to wait for up to 30 s.
+A new successor cannot show whether its predecessor took a transfer, so the status is `unknown` until its first packet.
 
-**Cause:** `Sightings.Locate` (internal/crosschain/transfer/locate.go) returns `Delivered` on `Destination.Newest >= Number`, even while `Provider.Queued`. Only a provider that has read that block makes it irreversible (`checkTip`).
-**Same mistake (read):** `Returned` rests on `Origin.Refusal` alone; `transfer send --wait`; check TypeScript's tracker.
+Putting the rule into `Sightings.Locate` was tried first. The tests of floods ask that function where the funds are, so it is a second question, `IsUnread`.
 
-**Fix:** report a final status only once the provider's tip of that ledger is at or past the height of the answer, or `Provider.Taken >= Number`. That costs the wait for an acknowledgement (up to 30 s, unless relays confirm sooner).
+**Tests.** `TestATransferIsFinalOnlyInABlockThatNoVoteCanGiveUp`, and its like in `web/client/test/transfers.test.ts`. The model's outsider had expected the final status from the block of the arrival on, and now demands that it is not given before the provider knows.
 
-**Runs:** 2 of 2. `--control` (no disks lost, closings end it) stays `delivered`.
-
-**Open.** `bugs/run delivered-reverts-after-vote` shows it, and is expected to fail. No fix has been tried.
+**Cost.** `transfer send --wait` takes a provider block longer, or up to 30 s while all relays are of release 0.4.0. The provider takes up to one more packet a block from each consumer at which transfers arrive. Clients of 0.4.0 still say `delivered` too early.

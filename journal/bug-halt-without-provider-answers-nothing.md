@@ -1,21 +1,16 @@
-# A consumer that halts because the provider is down answers no read, though all its nodes are up
+# A consumer that halted because the provider was down answered no read
 
-**Found by.** An independent tester (a model), whose report this is.
+Found by an independent tester (a model).
 
-**Kind:** broken promise, new in 0.4.0. docs/upgrading.md and journal/answers-about-blocks-given-up.md admit it. docs/promises.md and docs/cross-chain.md still promise the reads, and docs/known-issues.md does not list it.
+**How it showed.** The provider stalled for a `trust_period`. With all of the consumer's nodes up, `harbor balance` failed after 12 s: "the answer is from block 11, which may have been undone".
 
-**Promise:** The manual: a halted consumer "answers reads, while over a third of its power is in touch".
+**Cause.** Both clients demanded the provider's word as soon as a block's lease had ended. But the provider retires a ledger at least a `maturity_period` later, so for five days nothing can have been undone.
 
-**Trigger:** the provider stalls for a `trust_period`, which is the plainest cause of a halt. Here two of its four nodes are killed.
+**Fix.** For half of that period, the provider gets only a moment to name an end, and its silence does not fail the read. The other half is slack for slow clocks.
+The period comes from the proof, or for an unverified query from the node's new field `least_wait_ms`.
 
-**Expected:** `harbor balance bob --ledger quill` gives the balance.
+A vote that shortens the period unseen does no harm: the provider keeps the wait that was in force at the change, which is after any block that the consumer has seen. A ledger that is retiring gets no such time, since its settings may be from after its retirement.
 
-**Got:** it fails after 12 s: "the answer is from block 11, which may have been undone". So does the same command with the ledger's id and `--node`, and `harbor query`. The lease had ended seconds before, and `maturity_period` was 5 days.
+**Tests.** `TestALedgerThatHaltsForWantOfTheProviderAnswersUntilItCouldHaveBeenRetired`, and its like in `web/client/test/ending.test.ts`.
 
-**Cause:** `fromKeptBlock` (client/undone.go) demands the provider's word as soon as the lease has ended. But a ledger is retired only a `maturity_period` after its last lease, as that journal entry says. So for those five days no block can have been undone, and the read is refused for nothing. The journal says that both clients follow this rule; TypeScript was not run.
-
-**Suggested fix:** let an answer stand until its lease's end plus `maturity_period`. The proof already covers the cell that holds both (`consumer.LeaseEndOf`). Allow for a vote that has shortened the period unseen. Then say in the promise what remains.
-
-**Repeats:** 2 of 2 on real processes. With `--control`, stopped relays cause the halt, and the balance comes at once.
-
-**Open.** `bugs/run halt-without-provider-answers-nothing` shows it, and is expected to fail. No fix has been tried.
+**Cost.** With the provider silent, a clock that is slow by half a `maturity_period` can now hide an end, if the node has the same fault or lies. After that half, a read still needs the provider, since nobody else knows whether the ledger has ended.

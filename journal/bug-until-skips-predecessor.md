@@ -1,11 +1,14 @@
-# `events` with no start leaves out a predecessor
+# `events` with no start left out a predecessor
 
-Found by an independent tester (a model). It is open.
+Found by an independent tester (a model).
 
-**How it showed.** After a takeover that kept the name, `events --ledger quill --account dave --until NOW` exited with 0, without a deposit that the predecessor had saved. So did the command with no period. `--after 0:0` gives the deposit.
+**How it showed.** After a takeover that kept the name, `events --ledger quill --account dave --until NOW` exited with 0, without a deposit that the predecessor had saved. So did the command with no period. `--after 0:0` gave the deposit.
 
-**Cause.** Without `--after`, the command reads one ledger. `checkCovers` judges a period with no start by its end, and does not judge an empty one.
+**Cause.** Without `--after`, the command read one ledger. Its check judged a period with no start by its end, and did not judge an empty one.
 
-**Why it is open.** No fix was tried. Refusing both would stop the plainest use of `events` on every successor, which works in release 0.4.0. They should read the predecessors first, as `--after 0:0` does.
+**Fix.** Every reader of a name starts at the ledger that had the name when its period began. `OneLedger` now only says where it stops. So a `--since` from before the takeover is answered too, where it was refused.
+TypeScript has no such option, and already read predecessors first.
 
-**Open.** `bugs/run until-skips-predecessor` shows it, and is expected to fail.
+**Test.** `TestANameDoesNotHideItsPredecessorsEvents` asks with no period, with a start and with an end.
+
+**Cost.** On a successor the command needs a node of the predecessor, and the provider. Asking by the ledger's id needs neither.

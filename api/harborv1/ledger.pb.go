@@ -2981,8 +2981,10 @@ type QueryResponse struct {
 	Block   *CertifiedHeader `protobuf:"bytes,7,opt,name=block,proto3" json:"block,omitempty"`
 	// On a consumer, when the block's lease ends, and what the node's clock shows. Once a lease has ended, a vote may
 	// have undone the block, and only the provider can tell. The proof covers the lease.
-	LeaseEndMs    uint64 `protobuf:"varint,8,opt,name=lease_end_ms,json=leaseEndMs,proto3" json:"lease_end_ms,omitempty"`
-	NodeTimeMs    uint64 `protobuf:"varint,9,opt,name=node_time_ms,json=nodeTimeMs,proto3" json:"node_time_ms,omitempty"`
+	LeaseEndMs uint64 `protobuf:"varint,8,opt,name=lease_end_ms,json=leaseEndMs,proto3" json:"lease_end_ms,omitempty"`
+	NodeTimeMs uint64 `protobuf:"varint,9,opt,name=node_time_ms,json=nodeTimeMs,proto3" json:"node_time_ms,omitempty"`
+	// How long after the lease the ledger is retired at the soonest, or 0 if it is retiring. The proof covers this too.
+	LeastWaitMs   uint64 `protobuf:"varint,10,opt,name=least_wait_ms,json=leastWaitMs,proto3" json:"least_wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3076,6 +3078,13 @@ func (x *QueryResponse) GetLeaseEndMs() uint64 {
 func (x *QueryResponse) GetNodeTimeMs() uint64 {
 	if x != nil {
 		return x.NodeTimeMs
+	}
+	return 0
+}
+
+func (x *QueryResponse) GetLeastWaitMs() uint64 {
+	if x != nil {
+		return x.LeastWaitMs
 	}
 	return 0
 }
@@ -4917,7 +4926,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"min_height\x18\x03 \x01(\x04R\tminHeight\x12\x14\n" +
 	"\x05prove\x18\x04 \x01(\bR\x05prove\x12!\n" +
 	"\fknown_height\x18\x05 \x01(\x04R\vknownHeight\x12!\n" +
-	"\fcounts_turns\x18\x06 \x01(\bR\vcountsTurns\"\x9f\x02\n" +
+	"\fcounts_turns\x18\x06 \x01(\bR\vcountsTurns\"\xc3\x02\n" +
 	"\rQueryResponse\x12\x1f\n" +
 	"\vanswer_json\x18\x01 \x01(\tR\n" +
 	"answerJson\x12\x18\n" +
@@ -4930,7 +4939,9 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\flease_end_ms\x18\b \x01(\x04R\n" +
 	"leaseEndMs\x12 \n" +
 	"\fnode_time_ms\x18\t \x01(\x04R\n" +
-	"nodeTimeMs\"t\n" +
+	"nodeTimeMs\x12\"\n" +
+	"\rleast_wait_ms\x18\n" +
+	" \x01(\x04R\vleastWaitMs\"t\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1b\n" +

@@ -87,6 +87,27 @@ type stop struct {
 	line Line
 }
 
+// keeps reports whether no vote can give up a block, although the provider may not have read it.
+func (s *stop) keeps(ctx context.Context, height uint64) bool {
+	if s.line.State != provider.StateRetired {
+		return s.line.Heir == chain.ProviderID
+	}
+	lineage, err := s.Lineage(ctx)
+	return err == nil && lineage.End != nil && height <= lineage.End.Height
+}
+
+// onceKept returns the progress of a transfer that has ended here by a height, of which the provider knows nothing.
+func (s *stop) onceKept(ctx context.Context, at transfer.Location, height uint64, link transfer.Link) Progress {
+	switch {
+	case s.keeps(ctx, height):
+		return Progress{Status: at.Status, Refusal: at.Refusal}
+	case link.Confirmed < s.line.Succession.Received:
+		// It may have been final on the predecessor, which a new successor does not show.
+		return Progress{Status: Unknown}
+	}
+	return Progress{Status: InFlight, WaitingFor: chain.ProviderName, Successor: s.line.State == provider.StateRetired, Refusal: at.Refusal}
+}
+
 // A route is the ledgers that a transfer passes, apart from the provider.
 type route struct {
 	client              *client.Client
@@ -114,7 +135,11 @@ func routeOf(ctx context.Context, c *client.Client, from *client.Ledger, t chain
 }
 
 func stopAt(ctx context.Context, c *client.Client, id chain.LedgerID) (s stop, err error) {
-	if s.line, err = LineOf(ctx, c, id); err != nil || s.line.State == provider.StateLaunching {
+	if s.line, err = LineOf(ctx, c, id); err == nil && s.line.Heir != id {
+		// Only its own line says what the heir took over.
+		s.line, err = LineOf(ctx, c, s.line.Heir)
+	}
+	if err != nil || s.line.State == provider.StateLaunching {
 		return s, err
 	}
 	if s.Ledger = c.Provider(); s.line.Heir == chain.ProviderID {
@@ -133,6 +158,7 @@ func (r *route) look(ctx context.Context, isPatient bool) (Progress, error) {
 	id := app.TransferID{Origin: r.transfer.Origin, Number: r.transfer.Number}
 	sightings := transfer.Sightings{Number: id.Number}
 	var silence error
+	var thereAt uint64
 	if r.destination.Ledger != nil {
 		asking, cancel := context.WithTimeout(ctx, destinationWithin)
 		defer cancel()
@@ -140,7 +166,7 @@ func (r *route) look(ctx context.Context, isPatient bool) (Progress, error) {
 			asking = ctx
 		}
 		there, err := client.Query(asking, r.destination.Ledger, app.TraceTransfer, id)
-		sightings.Destination, silence = there.Value, err
+		sightings.Destination, thereAt, silence = there.Value, there.Height, err
 	}
 	passage, err := client.Query(ctx, r.client.Provider(), transfer.PassageQuery, transfer.PassageRequest{TransferID: id, Destination: r.transfer.Destination})
 	if err != nil {
@@ -155,6 +181,13 @@ func (r *route) look(ctx context.Context, isPatient bool) (Progress, error) {
 	switch {
 	case at.Status == transfer.Forgotten:
 		return Progress{}, ErrForgotten
+	case sightings.IsUnread(at) && at.Status == Delivered:
+		return r.destination.onceKept(ctx, at, thereAt, passage.Value.Destination), nil
+	case sightings.IsUnread(at):
+		return r.origin.onceKept(ctx, at, home.Height, passage.Value.Origin), nil
+	case at.Status == Returned && passage.Value.Origin.Sent < home.Value.Received && !r.origin.keeps(ctx, home.Height):
+		// The provider's answer may be from before it had the return.
+		return Progress{}, nil
 	case at.Status == InFlight && home.Value.Sent < id.Number && r.origin.line.State == provider.StateRetired:
 		if err := r.checkBeforeEnd(ctx, home.Height); err != nil {
 			return Progress{}, err

@@ -16,6 +16,7 @@ import (
 	"harbor/client"
 	"harbor/client/transfers"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/crosschain/transfer"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
 	"harbor/light"
@@ -133,6 +134,15 @@ func open(c *client.Client, e *entry) *client.Ledger {
 	return c.Open(e.name, e.id, e.ledger.Genesis.Slot)
 }
 
+// isUnconfirmed reports whether a transfer has ended on a consumer, and neither the provider's books nor a recorded end vouch for that.
+func (o *outsider) isUnconfirmed(j *journey) bool {
+	heir := o.heir(j.ender.line)
+	passage := ledgertest.Ask(o.network.Provider, transfer.PassageQuery, transfer.PassageRequest{TransferID: j.id(), Destination: j.Destination})
+	end := ledgertest.Ask(o.network.Provider, provider.LineageQuery, provider.LedgerRequest{ID: heir.id}).End
+	isHeld := j.status == transfers.Delivered && passage.Queued || passage.Refusal != ""
+	return heir.id != chain.ProviderID && isHeld && end == nil
+}
+
 func (o *outsider) track(j *journey) {
 	ends := []*entry{o.heir(j.Origin), nil}
 	if to := o.byID(j.Destination); to != nil {
@@ -145,6 +155,10 @@ func (o *outsider) track(j *journey) {
 			return
 		}
 		require.NoError(o.t, err)
+		if j.status != transfers.InFlight && o.isUnconfirmed(j) {
+			require.Contains(o.t, []string{transfers.InFlight, transfers.Unknown}, progress.Status, "%+v", j)
+			return
+		}
 		if j.status != transfers.InFlight {
 			require.Equal(o.t, transfers.Progress{Status: j.status, Refusal: j.Refusal}, progress, "%+v", j)
 			return

@@ -22,6 +22,8 @@ type outcome[Value any] struct {
 	failure error
 	// leaseEnd is 0 if the proof does not show it.
 	leaseEnd chain.Time
+	// leastWait is from there to the soonest retirement.
+	leastWait chain.Duration
 }
 
 // runOverProof runs a query over the part of a block's state that a node's proof shows.
@@ -39,7 +41,7 @@ func runOverProof[Value any](
 	o.Height, o.Time = header.Height, header.Time
 	// Only under earlier rules may the node be of release 0.3.0, which leaves the lease out. A first state has none.
 	if header.Ledger != chain.ProviderID && header.Height > 0 && (rules >= chain.ProvenRules || response.LeaseEndMs != 0) {
-		if o.leaseEnd = consumer.LeaseEndOf(partial, rules); partial.Err() != nil {
+		if o.leaseEnd, o.leastWait = consumer.LeaseEndOf(partial, rules), consumer.LeastWaitOf(partial, rules); partial.Err() != nil {
 			return o, errors.New("its proof lacks the ledger's lease")
 		}
 	}

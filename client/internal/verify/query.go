@@ -21,11 +21,20 @@ type Answer[T any] struct {
 	Height uint64
 	Time   chain.Time
 
-	isLeased bool
+	isLeased, precedesRetirement bool
 }
 
 // IsLeased reports whether an answer came before the end of its block's lease. No vote can have undone the block by then.
 func IsLeased[T any](answer Answer[T]) bool { return answer.isLeased }
+
+// PrecedesRetirement reports whether an answer came too soon after its block's lease for the ledger to have been retired.
+func PrecedesRetirement[T any](answer Answer[T]) bool { return answer.precedesRetirement }
+
+// date leaves half of the least wait for a retirement as slack for slow clocks.
+func (a *Answer[T]) date(l *Ledger, response *harborv1.QueryResponse, leaseEnd chain.Time, leastWait chain.Duration) {
+	a.isLeased = l.isLeased(response, a.Time, leaseEnd)
+	a.precedesRetirement = leaseEnd != 0 && l.isLeased(response, a.Time, leaseEnd.Add(leastWait/2))
+}
 
 // isLeased goes by the latest of all the clocks at hand, so that one which is slow, or one node that lies, hides no end.
 func (l *Ledger) isLeased(response *harborv1.QueryResponse, at, leaseEnd chain.Time) bool {
@@ -58,7 +67,7 @@ func (l *Ledger) QueryUnverified(ctx context.Context, name string, request []byt
 		return Answer[json.RawMessage]{}, err
 	}
 	answer := Answer[json.RawMessage]{Height: response.Height, Time: chain.Time(response.TimeMs)}
-	answer.isLeased = l.isLeased(response, answer.Time, chain.Time(response.LeaseEndMs))
+	answer.date(l, response, chain.Time(response.LeaseEndMs), chain.Duration(response.LeastWaitMs))
 	if response.Failure != "" {
 		return answer, fmt.Errorf("%.400s (%.32s)", response.Detail, response.Failure)
 	}
@@ -94,7 +103,7 @@ func prove[Value any](ctx context.Context, l *Ledger, query app.AnyQuery, reques
 			return o, err
 		}
 		o, err = runOverProof(&header.Header, response, query, l.network.Applications, run)
-		o.isLeased = l.isLeased(response, o.Time, o.leaseEnd)
+		o.date(l, response, o.leaseEnd, o.leastWait)
 		return o, err
 	}, func(o outcome[Value]) (uint64, bool) { return o.Height, l.network.SeemsRecent(o.Time) })
 	if err != nil {

@@ -18,6 +18,17 @@ func LeaseEndOf(state app.Reader, rules uint32) chain.Time {
 	return p.leaseEnd()
 }
 
+// LeastWaitOf returns how long after its lease a consumer is retired at the soonest, whatever it has not heard of:
+// the provider keeps every period that was in force at a block which the consumer has seen. It reads what TermsOf does.
+func LeastWaitOf(state app.Reader, rules uint32) chain.Duration {
+	p := progressCell.Get(app.NewUnmeteredView(state, ledger.ConsumerNamespace, app.Moment{Rules: rules}))
+	if p.Retiring {
+		// Its settings may be from after its retirement.
+		return 0
+	}
+	return p.Settings.MaturityPeriod
+}
+
 // UpdatedAt returns the time of the provider block whose packet a consumer has last applied.
 func UpdatedAt(state app.Reader, rules uint32) chain.Time {
 	return progressCell.Get(app.NewUnmeteredView(state, ledger.ConsumerNamespace, app.Moment{Rules: rules})).P.Time

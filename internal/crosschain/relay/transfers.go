@@ -8,8 +8,8 @@ import (
 	"harbor/internal/crosschain/transfer"
 )
 
-// confirmEvery is how many transfers may wait for their confirmation before that alone is worth a packet.
-// Fewer are worth one after longestHeartbeat.
+// confirmEvery is how many transfers may wait for their confirmation before that alone is worth a packet to a consumer.
+// Fewer are worth one after longestHeartbeat. The provider is told at once, since only that makes an arrival final.
 const confirmEvery = 1024
 
 // offerFor returns what the source has for a receiver, or the zero Offer if that is nothing new. A source
@@ -36,7 +36,8 @@ func (p *Place) wantsTransfers(offer *transfer.Offer, header *chain.Header) bool
 	if offer.Sent > p.Transfers.Received || offer.Received >= p.Transfers.Confirmed+confirmEvery {
 		return true
 	}
-	return header.Height > p.Height && (p.Transfers.AwaitsProof || max(header.Time, p.Now).Since(p.Time) >= longestHeartbeat)
+	isUrgent := p.Transfers.AwaitsProof || header.Ledger != chain.ProviderID
+	return header.Height > p.Height && (isUrgent || max(header.Time, p.Now).Since(p.Time) >= longestHeartbeat)
 }
 
 // attach adds a proof of transfers to a packet, unless its log leaves no room.

@@ -64,6 +64,12 @@ func (s *Sightings) Locate() Location {
 	return Location{Status: Delivered}
 }
 
+// IsUnread reports whether a transfer was delivered or returned in a block that the provider has yet to read.
+// A vote on that ledger's end could still give the block up.
+func (s *Sightings) IsUnread(at Location) bool {
+	return at.Status == Delivered && s.Provider.Queued || at.Status == Returned && s.Provider.Refusal != ""
+}
+
 // HasLeft reports whether the transfer with a number outlived the ledger that sent it. A successor that
 // starts from before it has the funds in the sender's account, and gives the number to another transfer.
 // So no Sightings of it mean anything until this is true. Heir is the newest ledger of the sender's line.

@@ -63,6 +63,7 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 				consumer.StatePriceOf(reader, moment.Rules)
 			}
 			response.LeaseEndMs, response.NodeTimeMs = uint64(head.LeaseEnd), uint64(chain.TimeOf(time.Now()))
+			response.LeastWaitMs = uint64(consumer.LeastWaitOf(reader, moment.Rules))
 		}
 		if err := s.answer(application, query, request, reader, moment, response); err != nil {
 			return err

@@ -215,6 +215,21 @@ test("neither a silent provider nor a slow clock lets a query be answered from a
   await assert.rejects(behind.queryUnverified("supply"), /was undone/);
 });
 
+test("a halted ledger answers without the provider while it cannot have been retired", async () => {
+  let isSilent = false;
+  const waitingForDays: typeof fetch = async (url, init) => {
+    if (profile.providers.includes(new URL(String(url)).origin)) return isSilent ? silence(init) : fetch(url, init);
+    const response = await fetch(url, init);
+    if (!String(url).endsWith("/Query") || !response.ok) return response;
+    const given = fromBinary(QueryResponseSchema, new Uint8Array(await response.arrayBuffer()));
+    const patient = toBinary(QueryResponseSchema, { ...given, leastWaitMs: 432_000_000n });
+    return new Response(patient, { headers: { "content-type": "application/proto" } });
+  };
+  const tessel = await new Client(profile, { fetch: waitingForDays }).ledger(2);
+  isSilent = true;
+  assert.ok(await tessel.queryUnverified("supply"));
+});
+
 test("a payment past the end is undone also if the first node that is asked is down", async (t) => {
   voteEnd(t, (await send(saved)).height - 1);
   let offers = 0;

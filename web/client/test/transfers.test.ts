@@ -36,3 +36,22 @@ test("a node that lags behind its ledger's end does not show that a transfer nev
     (ledger === 1 && minHeight < 7 ? lagging : current)(ledger, name, request);
   assert.deepEqual(await locateTransfer(transfer, ask), { status: "unknown" });
 });
+
+test("an arrival is final only once the provider has read it, or its ledger has ended with it", async () => {
+  const statusIf = async (queued: boolean, end?: object) => {
+    const counts = { sent: 1, confirmed: 0, received: 1 };
+    const ask: AskLedger = async <T>(_: number, name: string, request: object) => {
+      const answers: Record<string, object> = {
+        line: { ...request, state: "running" },
+        lineage: { end },
+        passage: { origin: counts, destination: counts, queued },
+        "harbor-transfer": { ...counts, newest: 1, forgotten: 0 },
+      };
+      return answers[name] as T;
+    };
+    return (await locateTransfer(transfer, ask)).status;
+  };
+  assert.equal(await statusIf(true), "in_flight");
+  assert.equal(await statusIf(false), "delivered");
+  assert.equal(await statusIf(true, { height: 7 }), "delivered");
+});

@@ -55,13 +55,19 @@ export interface TransferStatus {
 export type AskLedger = <T>(ledger: number, name: string, request: object, minHeight?: number) => Promise<T>;
 
 interface Counts {
+  sent: number;
   confirmed: number;
   received: number;
 }
 
-type Trace = Counts & { sent: number; newest: number; forgotten: number; refusal?: string };
+type Trace = Counts & { newest: number; forgotten: number; refusal?: string };
 type Passage = { origin: Counts; destination: Counts; refusal?: string; queued?: boolean };
-type Line = { ledger_id: number; state: string; predecessor_id?: number; succession?: { sent: number } };
+type Line = {
+  ledger_id: number;
+  state: string;
+  predecessor_id?: number;
+  succession?: { sent: number; received: number };
+};
 
 const lineOf = (id: number, ask: AskLedger) => ask<Line>(0, "line", { ledger_id: id });
 
@@ -87,26 +93,48 @@ export async function locateTransfer(transfer: Transfer, ask: AskLedger, sentOn?
 /** Asks in the order in which a return travels, so that none slips between two answers. */
 async function sight({ origin, number, destination }: Transfer, heir: number, ask: AskLedger): Promise<TransferStatus> {
   const traceOn = (id: number, minHeight?: number) => ask<Trace>(id, "harbor-transfer", { origin, number }, minHeight);
-  const there = await lineOf(destination, ask)
-    .then(({ ledger_id, state }) => (state === "launching" ? undefined : traceOn(ledger_id)))
-    .catch(() => undefined);
+  const endOf = async (id: number) => (await ask<{ end?: { height: number } }>(0, "lineage", { id })).end;
+  const to = await lineOf(destination, ask).catch(() => undefined);
+  const there = to && to.state !== "launching" ? await traceOn(to.ledger_id).catch(() => undefined) : undefined;
+  // A vote on a ledger's end may give up any block that the provider has not read. Once there is an end, it decides.
+  const onceKept = async (
+    id: number,
+    link: Counts,
+    isShown: (trace: Trace) => boolean,
+    final: TransferStatus,
+  ): Promise<TransferStatus> => {
+    if (id === 0) return final;
+    const end = await endOf(id);
+    const last = end && (await traceOn(id, end.height).catch(() => undefined));
+    if (end) return last && isShown(last) ? final : { status: "unknown" };
+    // It may have been final on the predecessor, which a new successor does not show.
+    if (link.confirmed < ((await lineOf(id, ask)).succession?.received ?? 0)) return { status: "unknown" };
+    return { ...final, status: "in_flight", waiting_for: 0 };
+  };
   const hub = await ask<Passage>(0, "passage", { origin, number, destination });
   let home: Trace | undefined = await traceOn(heir);
-  const end = home.sent < number && (await ask<{ end?: { height: number } }>(0, "lineage", { id: heir })).end;
+  const end = home.sent < number && (await endOf(heir));
   if (end) {
     // A node that lags lacks the transfer too, so only the last block can tell.
     home = await traceOn(heir, end.height).catch(() => undefined);
     if (!home) return { status: "unknown" };
     if (home.sent < number) return { status: "never_left" };
   }
-  if (home.refusal) return { status: "returned", refusal: home.refusal };
+  if (home.refusal) {
+    const returned = { status: "returned", refusal: home.refusal } as const;
+    if (hub.refusal) return onceKept(heir, hub.origin, (last) => Boolean(last.refusal), returned);
+    return heir !== 0 && hub.origin.sent < home.received ? { status: "unknown" } : returned;
+  }
   if (hub.origin.received < number) return { status: "in_flight", waiting_for: 0 };
   if (hub.refusal) return { status: "in_flight", waiting_for: heir, refusal: hub.refusal };
   // The provider hears of a delivery only later, so it cannot speak for a destination that is silent.
   const lags = home.received < hub.origin.confirmed || hub.destination.received < (there?.confirmed ?? 0);
-  if (lags || !there) return { status: "unknown" };
+  if (lags || !to || !there) return { status: "unknown" };
   if (there?.refusal) return { status: "in_flight", waiting_for: 0, refusal: there.refusal };
   const hasArrived = (there?.newest ?? 0) >= number;
   if (number <= home.forgotten && (hasArrived || !hub.queued)) return { status: "unknown" };
-  return hasArrived ? { status: "delivered" } : { status: "in_flight", waiting_for: destination };
+  if (!hasArrived) return { status: "in_flight", waiting_for: destination };
+  if (!hub.queued) return { status: "delivered" };
+  const isDelivered = (last: Trace) => last.newest >= number && !last.refusal;
+  return onceKept(to.ledger_id, hub.destination, isDelivered, { status: "delivered" });
 }

@@ -201,7 +201,7 @@ export class Ledger {
     const { history } = this.#source;
     let answer = await this.#readLatest(ask, signal);
     // A follower may not have heard of the ledger's end, and answer from a later block.
-    if (!isLeased(answer)) await this.#findEnd(signal);
+    if (!isLeased(answer)) await (precedesRetirement(answer) ? this.#glimpseEnd(signal) : this.#findEnd(signal));
     if (history.isUndone(answer.height)) answer = await ask();
     if (answer.failure) throw new QueryError(answer.failure, answer.detail);
     return parseExact(answer.answerJson) as T;
@@ -250,3 +250,7 @@ function isLeased({
   if (!leaseEndMs) return !isOldMs(Number(timeMs));
   return [timeMs, nodeTimeMs, Date.now()].every((now) => now <= leaseEndMs);
 }
+
+/** Reports whether the ledger cannot have been retired yet. Half of the least wait for that is slack for slow clocks. */
+const precedesRetirement = (answer: DatedAnswer) =>
+  answer.leaseEndMs > 0 && isLeased({ ...answer, leaseEndMs: answer.leaseEndMs + answer.leastWaitMs / 2n });

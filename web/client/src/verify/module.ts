@@ -25,7 +25,7 @@ const slowestMiBMs = 30_000;
 /** A query's outcome, with the facts that say whether its block can have been undone. */
 export type DatedAnswer = Pick<
   QueryResponse,
-  "answerJson" | "failure" | "detail" | "height" | "timeMs" | "leaseEndMs" | "nodeTimeMs"
+  "answerJson" | "failure" | "detail" | "height" | "timeMs" | "leaseEndMs" | "leastWaitMs" | "nodeTimeMs"
 >;
 
 /** The queries of one ledger's module. It keeps the module that it last needed. */
@@ -75,7 +75,7 @@ export class ModuleQueries {
     if (outcome.failure !== response.failure || outcome.json !== response.answerJson) {
       throw response.failure ? unproven(response) : new Error("its answer is not what its proof gives");
     }
-    const block = { height: BigInt(header.height), timeMs: BigInt(moment.timeMs), leaseEndMs: leaseEndOf(state) };
+    const block = { height: BigInt(header.height), timeMs: BigInt(moment.timeMs), ...leaseOf(state) };
     return { module, answer: { ...response, ...block, detail: outcome.detail } };
   }
 
@@ -134,12 +134,15 @@ async function download({ service }: Attempt, hash: string): Promise<Uint8Array>
 const unproven = ({ failure, detail }: QueryResponse) =>
   new Error(`it says that the query fails with ${failure.slice(0, 32)} (${detail.slice(0, 200)}), which is not proven`);
 
-function leaseEndOf(state: PartialState): bigint {
+function leaseOf(state: PartialState): Pick<DatedAnswer, "leaseEndMs" | "leastWaitMs"> {
   const { P, Settings, Retiring, RetireAt } = readProgress(
     new Reader(required(state.get(utf8ToBytes("c/progress/")), "lease")),
   );
   const end = P.Time + Settings.TrustPeriod;
-  return Retiring && RetireAt < end ? RetireAt : end;
+  return {
+    leaseEndMs: Retiring && RetireAt < end ? RetireAt : end,
+    leastWaitMs: Retiring ? 0n : Settings.MaturityPeriod,
+  };
 }
 
 /** An application's height counts turns, so the quick blocks that the record of the rules counts are left out. */
