@@ -59,7 +59,11 @@ func (v *View) Outgoing(after uint64) (chain.Transfer, bool) {
 	if guest.IsInside {
 		return askFor[chain.Transfer](abi.Outgoing, abi.Order{Amount: after})
 	}
-	return outgoing.Get(v.bank(), after)
+	t, found := outgoing.Get(v.bank(), after)
+	if !found && WithheldSince(v) != 0 {
+		return withheld.Get(v.bank(), after)
+	}
+	return t, found
 }
 
 func (c *Context) changePort(change func(bank *Context, port *Port)) {
@@ -70,7 +74,11 @@ func (c *Context) changePort(change func(bank *Context, port *Port)) {
 
 func (c *Context) post(t *chain.Transfer) {
 	c.changePort(func(bank *Context, port *Port) {
-		outgoing.Set(bank, port.Sent, *t)
+		if WithheldSince(&c.View) != 0 {
+			withheld.Set(bank, port.Sent, *t)
+		} else {
+			outgoing.Set(bank, port.Sent, *t)
+		}
 		port.Sent++
 	})
 }
@@ -109,6 +117,10 @@ const ArrivalWork = 1_000
 // One that has come back stays all the same.
 func (r *Run) Receive(c *Context, t chain.Transfer, react func(growth int64) error) (sentBack bool) {
 	c.changePort(func(_ *Context, port *Port) { port.Received++ })
+	return r.take(c, t, react)
+}
+
+func (r *Run) take(c *Context, t chain.Transfer, react func(growth int64) error) (sentBack bool) {
 	c.settleInvitations(&t)
 	if t.Refusal != "" && t.IsDecree(c.Rules) {
 		c.takeBack(&t)
@@ -188,6 +200,8 @@ type Trace struct {
 	Newest uint64 `json:"newest"`
 	// Refusal is set on the origin once the transfer is back, and on the destination while it sends it back.
 	Refusal string `json:"refusal,omitempty"`
+	// Withheld is set on the origin while it keeps the transfer from the provider, which may have taken another with its number.
+	Withheld bool `json:"withheld,omitempty"`
 }
 
 // TraceTransfer is a query that every ledger answers.
@@ -195,5 +209,6 @@ var TraceTransfer = NewQuery("harbor-transfer", func(v *View, id TransferID) (Tr
 	trace := Trace{Port: v.Port()}
 	trace.Newest, _ = newestFrom.Get(v.bank(), id.Origin)
 	trace.Refusal, _ = refusals.Get(v.bank(), id)
+	trace.Withheld = id.Origin == trace.Currency && WithheldSince(v) != 0 && withheld.Has(v.bank(), id.Number-1)
 	return trace, nil
 })

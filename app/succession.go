@@ -25,6 +25,16 @@ func (p Port) succession() chain.Succession {
 	return chain.Succession{Currency: p.Currency, Sent: p.Sent, Received: p.Received}
 }
 
+// HoldsForeign reports whether anyone on a ledger holds another consumer's currency.
+func HoldsForeign(v *View) bool {
+	for key := range holdings.KeysFrom(v.bank(), holdingKey{}) {
+		if key.Asset != chain.ProviderID {
+			return true
+		}
+	}
+	return false
+}
+
 // IsInheritance reports whether a key belongs to a ledger's dealings with others, which only a successor keeps.
 func IsInheritance(key []byte) bool {
 	return bytes.HasPrefix(key, []byte(BankNamespace)) && !bytes.HasPrefix(key, []byte(balancePrefix)) && string(key) != supplyKey && !IsCredit(key) && !IsOfKeys(key)
@@ -65,13 +75,13 @@ func (in *Inheritance) Add(key, value []byte) (err error) {
 		_, err = codec.Decode[stopwatch](value)
 	case is(rulings.keySpace, 8):
 		_, err = codec.Decode[chain.Address](value)
-	case is(outgoing.keySpace, 8):
+	case is(outgoing.keySpace, 8), is(withheld.keySpace, 8):
 		in.outgoing++
 		_, err = codec.Decode[chain.Transfer](value)
 	case is(refusals.keySpace, 4+8):
 		_, err = codec.Decode[string](value)
 	case is(holdings.keySpace, len(chain.Address{})+4), is(newestFrom.keySpace, 4), is(loads.keySpace, 4+4+len(chain.Address{})),
-		is(newestRuling.keySpace, len(chain.Address{})), is(timedSince.entries.keySpace, 0):
+		is(newestRuling.keySpace, len(chain.Address{})), is(timedSince.entries.keySpace, 0), is(withheldSince.keySpace, 0):
 		_, err = codec.Decode[uint64](value)
 	default:
 		err = errNotInheritance

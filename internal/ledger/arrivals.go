@@ -47,32 +47,55 @@ func (b *Block) Receive(t chain.Transfer, refusal error) (taken bool) {
 	if refusal == nil && t.Refusal == "" && x.run.IsGuarded() {
 		refusal = x.react(t, app.PermitArrival)
 	}
-	sentBack := x.run.Receive(b.Context, t, func(credited int64) error {
-		if t.IsDecree(b.Rules) {
-			// The application has no say, and a ledger that is retiring keeps it for its successor.
-			if b.Rules >= chain.GuardedRules && t.To.IsZero() {
-				// A pause adds only an entry for each currency, and the validators approved each.
-				return nil
-			}
-			return x.fitArrival(credited, false)
-		}
-		before := x.run.Growth() - credited
-		if refusal != nil && t.Refusal == "" {
-			return refusal
-		}
-		if err := x.react(t, x.rules.Application.Reaction(&t)); err != nil {
-			return err
-		}
-		if b.Rules >= chain.FairRules && b.Ledger == chain.ProviderID && t.To == chain.FeePool {
-			// The pool grows only by an entry for each currency, and the validators approved each.
-			return nil
-		}
-		return x.fitArrival(x.run.Growth()-before, t.Refusal != "")
-	})
+	sentBack := x.run.Receive(b.Context, t, func(credited int64) error { return b.welcome(t, refusal, credited) })
 	if sentBack {
 		x.arrivals.refused++
 	}
 	return true
+}
+
+// welcome follows the credit of a transfer, which has grown the state by so much.
+func (b *Block) welcome(t chain.Transfer, refusal error, credited int64) error {
+	x := b.execution
+	if t.IsDecree(b.Rules) {
+		// The application has no say, and a ledger that is retiring keeps it for its successor.
+		if b.Rules >= chain.GuardedRules && t.To.IsZero() {
+			// A pause adds only an entry for each currency, and the validators approved each.
+			return nil
+		}
+		return x.fitArrival(credited, false)
+	}
+	before := x.run.Growth() - credited
+	if refusal != nil && t.Refusal == "" {
+		return refusal
+	}
+	if err := x.react(t, x.rules.Application.Reaction(&t)); err != nil {
+		return err
+	}
+	if b.Rules >= chain.FairRules && b.Ledger == chain.ProviderID && t.To == chain.FeePool {
+		// The pool grows only by an entry for each currency, and the validators approved each.
+		return nil
+	}
+	return x.fitArrival(x.run.Growth()-before, t.Refusal != "")
+}
+
+// leastStall is how late a block must be for its ledger to withhold transfers. No operators replace a lost block that soon.
+const leastStall = 3 * chain.Second
+
+// FollowsStall reports whether the block may have replaced one that was given up, from version 6 of the rules.
+func (b *Block) FollowsStall() bool {
+	return b.Rules >= chain.GuardedRules && b.Time.Since(b.execution.head.Time) > b.Previous.Settings.BlockInterval+leastStall
+}
+
+// Release ends the withholding of a consumer's transfers, given how many the provider has taken. It first returns those
+// whose numbers are used. If the block has no room for all of them, it must be called again. A role calls it in End.
+func (b *Block) Release(taken uint64) {
+	x := b.execution
+	refund := func(t chain.Transfer, credited int64) error { return b.welcome(t, nil, credited) }
+	for !x.arrivals.isFull(b.Rules, b.Ledger) && x.run.Reclaim(b.Context, taken, refund) {
+		x.arrivals.count++
+	}
+	x.run.Release(b.Context, taken)
 }
 
 // Confirm forgets the first count transfers that the ledger sent, which the provider has taken.

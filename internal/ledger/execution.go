@@ -127,6 +127,9 @@ func (x *execution) begin(leader string, attendance *chain.Certificate, moves in
 	if quickBlocks := x.role.Number - x.role.Height; quickBlocks > 0 && (head.IsQuick() || moves > 0) {
 		app.SetQuickBlocks(x.draft, x.role.Rules, quickBlocks)
 	}
+	if x.role.Ledger != chain.ProviderID && x.role.FollowsStall() {
+		x.run.Withhold(x.role.Context)
+	}
 	if !x.isQuick {
 		x.rules.Role.Begin(x.role)
 	}

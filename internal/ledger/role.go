@@ -54,6 +54,8 @@ type Block struct {
 	Arriving []chain.Transfer
 	// Freed counts the ledger's own transfers that the block has confirmed.
 	Freed int
+	// Taken is where Deliver leaves the provider's count of those, if that lets End release what is withheld.
+	Taken *uint64
 
 	execution *execution
 }

@@ -16,7 +16,7 @@ func (p *progress) takeAgain(b *ledger.Block, packet *chain.Packet) error {
 	if err != nil {
 		return err
 	}
-	if b.Time > b.Previous.LeaseEnd || !transfer.Adds(b, batch) {
+	if !p.movesFunds(b) || !transfer.Adds(b, batch) {
 		return fmt.Errorf("provider block %d is %w", packet.Header.Height, ledger.ErrRedundant)
 	}
 	if _, err := light.Unread(log, p.Updates); err != nil {

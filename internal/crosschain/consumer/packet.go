@@ -27,7 +27,7 @@ func (p *progress) applyPacket(b *ledger.Block, packet *chain.Packet) error {
 		// Were it taken, old heartbeats could make any number of hand-overs, which count toward maturity.
 		return fmt.Errorf("the heartbeat is older than trust_period, and all before it is %w", ledger.ErrRedundant)
 	}
-	trusted := p.trusted(b)
+	trusted, movesFunds := p.trusted(b), p.movesFunds(b)
 	packet, batch, err := transfer.Unpack(&b.View, packet)
 	if err != nil {
 		return err
@@ -46,11 +46,16 @@ func (p *progress) applyPacket(b *ledger.Block, packet *chain.Packet) error {
 	if p.isFresh(header, b.Time) {
 		p.moveP(b.Context, p.Newest, set)
 	}
-	// Past the lease no funds move, since the stake that signs the block may be leaving.
-	if batch != nil && b.Time <= b.Previous.LeaseEnd {
+	if batch != nil && movesFunds {
 		transfer.Accept(b, batch)
 	}
 	return nil
+}
+
+// movesFunds is false past the lease, since the stake that signs the block may be leaving. A ledger that is halted
+// only for its backlog is within the lease of its signers, which an earlier packet of the block may have replaced.
+func (p *progress) movesFunds(b *ledger.Block) bool {
+	return b.Time <= b.Previous.LeaseEnd || transfer.HasBacklog(&b.View) && p.P.Height == b.Previous.NextProviderHeight && b.Time <= p.leaseEnd()
 }
 
 // trusted decodes a set only if it is not the one that signs.

@@ -94,7 +94,8 @@ func (role) Start(c *app.Context, genesis *chain.Genesis) (ledger.Outcome, error
 	if genesis.BlockGap > 0 {
 		blockGap.Set(c, struct{}{}, genesis.BlockGap)
 	}
-	return p.outcome(c, set), nil
+	transfer.BeginBacklog(c)
+	return p.outcome(&c.View, set), nil
 }
 
 // Migrate implements ledger.Migrator.
@@ -145,13 +146,18 @@ func (role) End(b *ledger.Block) ledger.Outcome {
 	if next.Hash() != p.Signers {
 		next = mustHaveSet(setAt(b, p.P.Height))
 	}
-	return p.outcome(b, next)
+	return p.outcome(&b.View, next)
 }
 
-func (p *progress) outcome(s app.State, nextSigners *chain.Set) ledger.Outcome {
+func (p *progress) outcome(s *app.View, nextSigners *chain.Set) ledger.Outcome {
 	gap, _ := blockGap.Get(s, struct{}{})
+	leaseEnd := p.leaseEnd()
+	if transfer.HasBacklog(s) {
+		// The ledger is then halted, so its blocks hold packets and no transactions.
+		leaseEnd = p.LaunchTime
+	}
 	return ledger.Outcome{NextSigners: nextSigners, NextProviderHeight: p.P.Height, StateTerms: stateTermsCell.Get(s), BlockGap: gap, Standing: ledger.Standing{
-		MaturedThrough: p.MaturedThrough, Log: p.Outbox, LeaseEnd: p.leaseEnd(),
+		MaturedThrough: p.MaturedThrough, Log: p.Outbox, LeaseEnd: leaseEnd,
 		Retiring: p.Retiring, RetireAt: p.RetireAt, Settings: p.Settings, Terms: p.Terms,
 	}}
 }

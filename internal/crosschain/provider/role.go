@@ -56,6 +56,7 @@ func (*role) Migrate(b *ledger.Block) {
 }
 
 func (r *role) Begin(b *ledger.Block) {
+	transfer.BeginProvider(b)
 	own, settings := ownRecord(b), settingsOf(b)
 	for _, report := range attendance.Observe(b.Context, b.Attendance, settings.DowntimeWindow, own.GraceEnd(b, settings)) {
 		// A report that is turned away, such as one about a banned last validator, needs no answer.

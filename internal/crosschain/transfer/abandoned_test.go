@@ -8,7 +8,6 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/crosschain/transfer"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -74,15 +73,62 @@ func TestAConsumerThatAnAbandonedUpdateHaltsCanBeTakenOver(t *testing.T) {
 	require.EqualValues(t, 507, holds(heir, "bob", chain.ProviderID))
 }
 
-func TestATransferThatPrecedesTheFirstPacketAfterAnAbandonedBlockIsPaid(t *testing.T) {
+func TestATransferThatPrecedesTheFirstPacketAfterAnAbandonedBlockIsPaidOrReturned(t *testing.T) {
 	w := newWorld(t, chain.GuardedRules)
 	w.quill.Send("alice", remit(w.Provider, w.quill.ID(), 500, ""))
 	w.abandonNext(w.quill)
 	w.quill.Cut = true
-	w.send(w.quill, "alice", remit(w.Provider, w.quill.ID(), 7, ""))
+	before := w.quill.Balance("alice")
+	namesake := w.send(w.quill, "alice", remit(w.Provider, w.quill.ID(), 7, ""))
+	next := w.send(w.quill, "alice", remit(w.Provider, w.quill.ID(), 20, ""))
+	require.Equal(t, transfer.InFlight, w.locate(namesake).Status)
 	w.quill.Cut = false
 	w.steps(5)
-	knownbug.Expect(t, "abandon-loses-later-transfer", func(t require.TestingT) {
-		require.EqualValues(t, 507, holds(w.Provider, "bob", w.quill.ID()))
-	})
+	require.Equal(t, transfer.Location{Status: transfer.Returned, Refusal: "transfer_number_used"}, w.locate(namesake))
+	require.Equal(t, transfer.Delivered, w.locate(next).Status)
+	require.Equal(t, before-20, w.quill.Balance("alice"))
+	require.EqualValues(t, 520, holds(w.Provider, "bob", w.quill.ID()))
+	w.quill.Replay(func(uint64) bool { return true })
+}
+
+func TestATransferThatTheProviderQueuesRightAfterAnAbandonedBlockIsPaid(t *testing.T) {
+	w := newWorld(t, chain.GuardedRules)
+	w.Provider.Send("alice", remit(w.quill, chain.ProviderID, 500, ""))
+	w.abandonNext(w.Provider)
+	w.quill.Cut = true
+	later := w.send(w.Provider, "alice", remit(w.quill, chain.ProviderID, 7, ""))
+	w.quill.Cut = false
+	w.steps(6)
+	require.EqualValues(t, 507, holds(w.quill, "bob", chain.ProviderID))
+	require.Equal(t, transfer.Delivered, w.locate(later).Status)
+}
+
+func TestAPlainStallReturnsNoTransfer(t *testing.T) {
+	w := newWorld(t, chain.GuardedRules)
+	send := func() {
+		w.quill.Send("alice", remit(w.Provider, w.quill.ID(), 1, ""))
+		w.Provider.Send("alice", remit(w.quill, chain.ProviderID, 1, ""))
+		w.Step()
+	}
+	for range 5 {
+		send()
+		w.Now = w.Now.Add(5 * chain.Second)
+		send()
+	}
+	w.steps(5)
+	require.EqualValues(t, 10, holds(w.Provider, "bob", w.quill.ID()))
+	require.EqualValues(t, 10, holds(w.quill, "bob", chain.ProviderID))
+}
+
+func TestASuccessorSendsWhatItsPredecessorWithheld(t *testing.T) {
+	w := newWorld(t, chain.GuardedRules)
+	w.quill.Cut = true
+	w.Now = w.Now.Add(5 * chain.Second)
+	w.send(w.quill, "alice", remit(w.Provider, w.quill.ID(), 7, ""))
+	w.send(w.Provider, "alice", remit(w.quill, chain.ProviderID, 9, ""))
+	w.retire(w.quill)
+	heir := w.LaunchAs(w.NewSuccessor("heir", w.quill))
+	w.steps(6)
+	require.EqualValues(t, 7, holds(w.Provider, "bob", w.quill.ID()))
+	require.EqualValues(t, 9, holds(heir, "bob", chain.ProviderID))
 }

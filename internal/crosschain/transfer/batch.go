@@ -50,6 +50,8 @@ type Batch struct {
 	Sent, Received uint64
 	// Confirmed counts those that the sender has dropped, since it saw the receiver take them.
 	Confirmed uint64
+	// Time is that of the header which proves it.
+	Time chain.Time
 	// Rules is the sender's version, if the provider awaits a proof of it.
 	Rules uint32
 	// Transfers follow those that the receiver has taken.
@@ -68,7 +70,7 @@ func readCounts(v *app.View, to chain.LedgerID, fromQueue bool) *Batch {
 }
 
 func (b *Batch) readTransfers(v *app.View, after uint64, fromQueue bool, room limit) {
-	next := v.Outgoing
+	next := func(after uint64) (chain.Transfer, bool) { return app.Offered(v, after) }
 	if fromQueue {
 		next = func(after uint64) (chain.Transfer, bool) { return queues.Get(v, queueKey{b.Currency, after}) }
 	}
@@ -96,7 +98,8 @@ type Place struct {
 	Received, Confirmed uint64
 	// Rules is the receiver's version, which says how much it takes at once.
 	Rules uint32
-	// AwaitsProof means that the provider has yet to see that the sender's rules have transfers, or freezes.
+	// AwaitsProof means that the provider has yet to see that the sender's rules have transfers, or freezes,
+	// or that the receiver needs the sender's counts before it goes on.
 	AwaitsProof bool
 }
 
@@ -111,7 +114,9 @@ func PlaceOf(reader app.Reader, moment app.Moment, from chain.LedgerID) *Place {
 			return nil
 		}
 	}
-	return new(placeOf(v, from))
+	place := placeOf(v, from)
+	place.AwaitsProof = place.AwaitsProof || withholdsFrom(v, from) || HasBacklog(app.NewUnmeteredView(reader, ledger.ConsumerNamespace, moment))
+	return &place
 }
 
 func placeOf(v *app.View, from chain.LedgerID) Place {
@@ -172,6 +177,7 @@ func Unpack(v *app.View, packet *chain.Packet) (*chain.Packet, *Batch, error) {
 	place := placeOf(v, header.Ledger)
 	batch.readTransfers(sender, place.Received, fromQueue, room)
 	batch.readRules(proven, place)
+	batch.Time = header.Time
 	return log, batch, nil
 }
 
@@ -186,6 +192,7 @@ var (
 // Accept takes a verified batch from the provider into a block. All of a block's batches start at the same transfer.
 func Accept(b *ledger.Block, batch *Batch) {
 	rejoinProvider(b, batch)
+	noteBacklog(b, batch)
 	before := b.Port().Confirmed
 	b.Confirm(paced(b, batch.Received))
 	b.Freed += int(b.Port().Confirmed - before)
@@ -220,6 +227,9 @@ func paced(b *ledger.Block, taken uint64) uint64 {
 // Receive ends a block with as many of the accepted transfers as it has room for, and answers with the decrees
 // that are due. A ledger that is retiring sends back all that is new.
 func Receive(b *ledger.Block, retiring bool) {
+	if b.Taken != nil {
+		b.Release(*b.Taken)
+	}
 	var refusal error
 	if retiring {
 		refusal = ErrNoSuchLedger
@@ -230,4 +240,5 @@ func Receive(b *ledger.Block, retiring bool) {
 		}
 	}
 	b.Proclaim()
+	endBacklog(b)
 }

@@ -170,3 +170,28 @@ func TestUnderVersionFiveAFreezeWaivesNothingThatAnApplicationCanSee(t *testing.
 	w, usd := newCrowded(t, chain.ProvenRules)
 	w.must(usd, "alice", freeze(bob, true), failIfWaived.With(struct{}{}))
 }
+
+func TestAnAccountThatWasFrozenBeforeASuccessorsLaunchCannotSpendThere(t *testing.T) {
+	w, usd := newIssued(t, chain.GuardedRules, 0)
+	w.must(usd, "alice", allow(w.quill.ID(), true))
+	w.must(usd, "alice", remit(w.quill, usd.ID(), 50, ""))
+	w.retire(w.quill)
+	w.must(usd, "alice", freeze(bob, true))
+	w.Provider.Cut = true
+	heir := w.LaunchAs(w.NewSuccessor("heir", w.quill))
+	early := heir.Send("bob", payIn(usd.ID(), carol))
+	w.steps(3)
+	w.Provider.Cut = false
+	w.steps(4)
+	require.Equal(t, "account_frozen", early.Failure)
+	heir.Replay(func(uint64) bool { return true })
+}
+
+func TestASuccessorForWhichNothingIsQueuedRunsAfterItsFirstPacket(t *testing.T) {
+	w, usd := newIssued(t, chain.GuardedRules, 0)
+	w.must(usd, "alice", allow(w.quill.ID(), true))
+	w.must(usd, "alice", remit(w.quill, usd.ID(), 50, ""))
+	w.retire(w.quill)
+	heir := w.LaunchAs(w.NewSuccessor("heir", w.quill))
+	w.must(heir, "bob", payIn(usd.ID(), carol))
+}

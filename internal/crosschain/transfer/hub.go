@@ -107,6 +107,8 @@ type line struct {
 	state string
 	// isUnproven means that its newest ledger may still be on the first rules.
 	isUnproven bool
+	// queue is where its new transfers go, which after a stall is withheld.
+	queue app.Map[queueKey, chain.Transfer]
 }
 
 func (h *hub) open(currency chain.Asset) *line {
@@ -115,13 +117,16 @@ func (h *hub) open(currency chain.Asset) *line {
 			return l
 		}
 	}
-	l := &line{currency: currency}
+	l := &line{currency: currency, queue: queues}
 	heir, err := ledgers.Heir(h.c, currency)
 	if err != nil {
 		return l
 	}
 	l.Link, _ = links.Get(h.c, currency)
 	l.stored, l.state, l.isUnproven = l.Link, heir.State, unproven.Has(h.c, heir.ID)
+	if h.c.Rules >= chain.GuardedRules && withheldSince.Has(h.c, currency) {
+		l.queue = withheld
+	}
 	h.lines = append(h.lines, l)
 	return l
 }
@@ -130,7 +135,11 @@ func (h *hub) confirm(l *line, count uint64) {
 	maxDropped := 2 * uint64(ledger.MaxArrivals(h.c.Rules, l.currency))
 	for end := min(count, l.Sent, l.Confirmed+maxDropped); l.Confirmed < end; l.Confirmed++ {
 		key := queueKey{l.currency, l.Confirmed}
-		if t, _ := queues.Get(h.c, key); t.Refusal != "" {
+		t, isOffered := queues.Get(h.c, key)
+		if !isOffered && h.c.Rules >= chain.GuardedRules {
+			return
+		}
+		if t.Refusal != "" {
 			returning.Delete(h.c, app.TransferID{Origin: t.Origin, Number: t.Number})
 		} else {
 			taken.Set(h.c, pair{l.currency, t.Origin}, t.Number)
@@ -215,7 +224,7 @@ func (h *hub) deposit(to *line, t *chain.Transfer) {
 }
 
 func (h *hub) enqueue(to *line, t *chain.Transfer) {
-	queues.Set(h.c, queueKey{to.currency, to.Sent}, *t)
+	to.queue.Set(h.c, queueKey{to.currency, to.Sent}, *t)
 	if to.Sent++; t.Refusal != "" {
 		returning.Set(h.c, app.TransferID{Origin: t.Origin, Number: t.Number}, t.Refusal)
 	}

@@ -90,5 +90,8 @@ var PassageQuery = app.NewQuery("passage", func(v *app.View, r PassageRequest) (
 
 // Queued returns the transfer for a line that follows the first `after`, unless it is confirmed.
 func Queued(s app.State, line chain.Asset, after uint64) (chain.Transfer, bool) {
-	return queues.Get(s, queueKey{line, after})
+	if t, found := queues.Get(s, queueKey{line, after}); found {
+		return t, true
+	}
+	return withheld.Get(s, queueKey{line, after})
 }
