@@ -85,8 +85,7 @@ func (r readers) checkUnread(genesis *chain.Genesis, kept uint64) error {
 	if len(ahead) == 0 {
 		return nil
 	}
-	price := "funds that those blocks sent to another ledger would exist twice, transfers and freezes that they received would be gone, " +
-		"and so might a transfer that is sent before the ledger next hears from the others"
+	price := "funds that those blocks sent to another ledger would exist twice, and transfers and freezes that they received would be gone"
 	if genesis.Ledger == chain.ProviderID {
 		price += "; a consumer that has applied a change of stake from them would halt for good, and have to be retired and taken over"
 	}

@@ -159,3 +159,14 @@ func TestAPaymentThatAVoteMayHaveUndoneIsVoidAndNeverExpired(t *testing.T) {
 	require.Equal(t, client.StatusUndone, w.lookUp(w.good, w.saved).Status)
 	require.Equal(t, api.StatusExpired, w.lookUp(w.bad, w.expiringAt(w.retiredAt.Add(chain.MaxTxLifetime)+1)).Status)
 }
+
+func TestNoQueryIsAnsweredFromBeforeALedgersEnd(t *testing.T) {
+	w := newRetiredWorld(t)
+	w.Edit(func(n *ledgertest.Network) { n.Close("quill") })
+	lagging := w.connect(w.profile(), client.Options{Patience: 2 * time.Second}).Open("quill", 1, 1).At(w.bad.URL)
+	_, err := client.Query(t.Context(), lagging, app.Balance, app.BalanceRequest{Account: bob})
+	require.Error(t, err, "the node lacks the last block, and has not heard of it")
+	_, err = lagging.QueryUnverified(t.Context(), "supply", []byte("{}"))
+	require.Error(t, err)
+	require.EqualValues(t, 9, w.paid(w.through(w.good)))
+}

@@ -38,7 +38,11 @@ func TestALedgerThatHaltsForWantOfTheProviderAnswersUntilItCouldHaveBeenRetired(
 	settings := chain.DefaultSettings()
 	settings.TrustPeriod = 10 * chain.Minute
 	w := serveWorld(t, servertest.NewUnder(t, time.Hour, settings))
-	w.Edit(func(n *ledgertest.Network) { n.Step() })
+	w.Edit(func(n *ledgertest.Network) {
+		n.Step()
+		n.Provider.Stopped = true
+	})
+	w.Step()
 	w.provider.Kill()
 	quill := w.connect(w.profile(), client.Options{}).Open("quill", 1, 1)
 	answer, err := client.Query(t.Context(), quill, app.Balance, app.BalanceRequest{Account: alice.Address()})

@@ -92,7 +92,7 @@ func despiteUndone[T any](ctx context.Context, l *Ledger, read func() (T, error)
 }
 
 // fromKeptBlock gives an answer only from a block that counts. A follower may not have heard of its ledger's end, and
-// answer from a later block. That takes a question to the provider, but only once the block's lease has ended.
+// answer from a later block, or from an earlier one. That takes a question to the provider, but only once the block's lease has ended.
 func fromKeptBlock[Value any](ctx context.Context, l *Ledger, query func() (Answer[Value], error)) (Answer[Value], error) {
 	answer, err := despiteUndone(ctx, l, query)
 	if answer.Height == 0 || l.verifier.IsProvider() || verify.IsLeased(answer) {
@@ -104,7 +104,7 @@ func fromKeptBlock[Value any](ctx context.Context, l *Ledger, query func() (Answ
 	} else if unknown := l.tracker.FindEnd(ctx); unknown != nil {
 		return Answer[Value]{}, fmt.Errorf("the answer is from block %d, which may have been undone: %w", answer.Height, unknown)
 	}
-	if l.verifier.CheckCounts(answer.Height) != nil {
+	if l.verifier.MissesEnd(answer.Height) {
 		return query()
 	}
 	return answer, err

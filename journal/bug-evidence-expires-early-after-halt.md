@@ -1,18 +1,16 @@
-# Evidence is "too old" long before `unbonding_period`, and the offender is paid out
+# Evidence of a double-sign in a long halt was too old long before `unbonding_period`
 
-**Found by.** An independent tester (a model), whose report this is.
+Found by an independent tester (a model). **Open in part:** evidence that only an outside witness holds.
 
-**Kind:** a double-sign goes unpunished. **Promises:** The manual (promises.md: "That leaves at least `unbonding_period`"), and so the manual.
+**How it showed.** A consumer's relays were down for a whole `unbonding_period`. A validator double-signed there, and the nodes were restarted. Once the relays were back, evidence that was 19 s old was refused as too old, and the offender was paid.
 
-**Trigger:** a consumer's relays are down, so its P grows old. A validator double-signs there during the halt. The consumer's nodes restart (the usual cure), which loses the evidence that they hold only in memory. Relays return. A witness submits its file.
+**Cause.** There are two. Nodes held what they had detected only in memory, and a halted ledger records nothing in a block. And the horizon counts `unbonding_period` from the offence's P, so after a long halt only `maturity_period` is left.
 
-**Got:** with `unbonding_period` 60 s and `maturity_period` 5 s, evidence 19 s old is refused: `too old: provider height 1 is below the horizon, 41`. v3 is not banned, and has been paid the 900,000 that backed the offence.
+**Fix.** A node now writes what it detects to `evidence/`, and gives it to its relays after a restart. They bring it before the acknowledgement that could move the horizon.
 
-**Cause:** `history.lastUnbonded` counts `unbonding_period` from provider block P+1, not from when P last signed. After that only `maturity_period` holds the horizon (`gate.advance`). So the window is max(`unbonding_period` − the age of P at the offence, `maturity_period`).
-On the defaults that is as little as 5 days of the promised 21 after a long halt. By reading, it is 20 days with no halt at all, when P is a `trust_period` stale. Also, `voting.Detected` and the pools are not stored, and a halted consumer records nothing.
+**What is left.** A witness that shows the votes to no node still has only the rest of that period. A vote has no time, so no rule can count from the signing. The provider could hold the horizon for a whole `unbonding_period` after each halt.
+That was designed and not built. The provider reads too few headers to tell a halt from a quiet ledger, so it needs a new kind of report. And it would break the published bound on a withdrawal, since a consumer that resumed would hold stake for longer than a dead one.
 
-**Fix:** let the horizon pass P only `unbonding_period` after the last moment at which P could sign on any consumer (for example, note when the provider first reads a header with a later P). That delays withdrawals after a halt. Store detected evidence too.
+**Tests.** `TestEvidenceThatANodeHasKeptGoesToItsRelaysAfterARestart` covers the reading, and the tester's script covered the writing on real processes. `TestAWitnessHasAWholeUnbondingPeriodToReportAnOffenceLateInAHalt` is expected to fail.
 
-**Runs:** 2 of 2. `--control` (the same with a 10 s outage) bans v3.
-
-**Open.** `bugs/run evidence-expires-early-after-halt` shows it, and is expected to fail. No fix has been tried.
+**Cost.** One flushed file for each double-sign that a node sees.

@@ -1,13 +1,14 @@
-# An account frozen before a successor launches can empty itself there
+# An account that was frozen before a successor launched could empty itself there
 
-**Found by.** An independent tester (a model), whose report this is.
+Found by an independent tester (a model).
 
-**Kind:** borderline. currencies.md says "until a freeze arrives, the account can still spend", so the letter of the manual allows it. But here no head start helps the issuer.
+**How it showed.** Bob held an issued currency on a ledger that retired. The issuer froze him. When a successor launched, he paid all of it away in its first block.
 
-**Trigger:** bob holds usd on quill; quill retires; usd's issuer freezes bob, and `asset show` says that quill is told. Later a successor launches, while bob's payment is being offered to its node.
-**Got:** bob pays all 700 away, 2 of 2. `--control` (5 s later) fails with `account_frozen`.
+**Cause.** Freezes wait in the provider's queue for the successor, and a block takes arrivals after its transactions.
 
-**Cause:** decrees wait in the provider's queue, and `transfer.Receive` runs in `End`, after a block's transactions.
-**Fix:** a successor takes no transaction until it has taken what was queued for its line at the launch.
+**Fix** (rules 6). A successor that holds another consumer's currency starts halted. Its first packet shows where the provider's queue ends, and it takes no transaction until it has taken that much.
+Being halted needs no new rule in the nodes: they already refuse transactions, and wait for a packet. The queue's end could have gone in the genesis, but clients of 0.4.0 could not have decoded that.
 
-**Open.** `bugs/run frozen-spends-on-successor` shows it, and is expected to fail. No fix has been tried.
+**Tests.** `TestAnAccountThatWasFrozenBeforeASuccessorsLaunchCannotSpendThere` and `TestASuccessorForWhichNothingIsQueuedRunsAfterItsFirstPacket`.
+
+**Cost.** Such a successor is `halted` for a block or two, and for as long as no relay reaches it. A ledger that resumes from an ordinary halt still takes transactions before a freeze that is on its way, as the manual says.

@@ -18,4 +18,4 @@ Reading the code showed a fourth. A call whose time had already run out also mov
 
 **Tests.** `TestEvidenceThatTheHorizonHasPassedIsNotOffered`, `TestARemoteLeavesAFrozenNodeAndStaysWithOneThatRefusesEvidence` and `TestEvidenceThatUsesUpItsTimeLeavesThePacketItsOwn`. `TestARelayFindsTheOnlyNodeThatIsLeftOfARetiredLedger` guards the reordered trip, but passed before it too: the first trip always worked, and no test loses its delivery.
 
-**Cost.** A frozen node still costs a trip 10 s, and a long poll 35 s. A retired ledger with no node left is dialled once a second while its signers are liable. The relay verifies nothing, so a lying provider node can make it drop a piece with a false horizon, as it already could with a false "redundant". Other relays, and the packet, still bring it.
+**Cost.** A frozen node still costs a trip 10 s, and a long poll 35 s. A retired ledger with no node left is dialled once a second while its signers are liable. The relay verifies nothing, so a lying provider node can make it drop a piece with a false horizon, as it already could with a false "redundant". That [has since been mended](bug-one-liar-drops-evidence.md).

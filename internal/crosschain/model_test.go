@@ -167,6 +167,10 @@ func (m *model) acknowledged() uint64 {
 // takeEvidence reports whether evidence changed anything.
 func (m *model) takeEvidence(evidence *chain.Evidence) bool {
 	o := m.offences[evidence.First.Signature]
+	// From version 6 of the rules, the tip fixes the next block's set although its own signers are paid.
+	if c := m.consumers[evidence.Ledger]; c != nil && m.network.Provider.Head().Rules >= chain.GuardedRules && evidence.Anchor != nil && evidence.Anchor.Header.Hash() == c.tip.Hash {
+		o.anchoredAt = o.providerHeight
+	}
 	if c := m.consumers[evidence.Ledger]; c != nil && c.state == provider.StateRetired && o.anchoredAt >= m.stake.Horizon() {
 		if m.network.Provider.Head().Rules < chain.FairRules {
 			return false

@@ -15,6 +15,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine"
 	"harbor/internal/engine/trace"
+	"harbor/internal/engine/voting"
 	"harbor/internal/ledger"
 	"harbor/internal/node/server"
 	"harbor/internal/p2p/peer"
@@ -65,6 +66,8 @@ type Node struct {
 	longestHold atomic.Int64
 
 	head, turn, caughtUp signal
+	// recalled is the evidence from before the start. It never changes.
+	recalled voting.Detected
 	// newest is the head as last announced, so that no receipt waits for the hold on the engine.
 	newest     atomic.Pointer[ledger.Head]
 	retirement atomic.Pointer[Retirement]

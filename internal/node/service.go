@@ -109,10 +109,7 @@ func (s service) Deliver(delivery *chain.Delivery) error {
 	}
 }
 
-func (s service) Evidence() (evidence []*chain.Evidence) {
-	s.with(func(e *engine.Engine) { evidence = e.Evidence() })
-	return evidence
-}
+func (s service) Evidence() []*chain.Evidence { return s.evidence() }
 
 func (s service) Turn() (wanted bool, changed <-chan struct{}) {
 	s.with(func(e *engine.Engine) { wanted, changed = e.Turn(), s.turn.next() })

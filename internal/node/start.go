@@ -67,6 +67,8 @@ func start(n *Node) (_ *Node, err error) {
 	if err := n.startEngine(); err != nil {
 		return nil, err
 	}
+	n.recalled = n.recallEvidence()
+	n.ending.Go(n.keepEvidence)
 	keepEnding := n.recallEnding()
 	n.ending.Go(func() { n.everySecond(keepEnding) })
 	if config.Validator != "" {

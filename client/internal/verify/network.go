@@ -125,6 +125,17 @@ func (l *Ledger) Seen() uint64 {
 // EndAt takes the ledger's last block that counts. No node need have a later one.
 func (l *Ledger) EndAt(height uint64) { l.seen.end.Store(&height) }
 
+// stateFloor is the lowest block from which a query may be answered. A ledger that has ended has only one state.
+func (l *Ledger) stateFloor() uint64 {
+	if end := l.seen.end.Load(); end != nil {
+		return *end
+	}
+	return l.Seen()
+}
+
+// MissesEnd reports whether the ledger is known to have ended at another block.
+func (l *Ledger) MissesEnd(height uint64) bool { return l.HasEnded() && height != l.stateFloor() }
+
 // HasEnded reports whether EndAt has been called.
 func (l *Ledger) HasEnded() bool { return l.seen.end.Load() != nil }
 

@@ -51,7 +51,7 @@ func (l *Ledger) isLeased(response *harborv1.QueryResponse, at, leaseEnd chain.T
 
 // QueryUnverified takes a node's word for an answer.
 func (l *Ledger) QueryUnverified(ctx context.Context, name string, request []byte) (Answer[json.RawMessage], error) {
-	message := &harborv1.QueryRequest{Name: name, RequestJson: string(request), MinHeight: l.Seen()}
+	message := &harborv1.QueryRequest{Name: name, RequestJson: string(request), MinHeight: l.stateFloor()}
 	response, err := nodes.Ask(ctx, l.Pool, 0, func(ctx context.Context, n *nodes.Node) (*harborv1.QueryResponse, error) {
 		// Without a header, nothing else would show that the port has passed to another ledger.
 		if _, err := l.Pool.Status(ctx, n); err != nil {
@@ -93,7 +93,7 @@ func (l *Ledger) QueryJSON(ctx context.Context, query app.AnyQuery, request []by
 }
 
 func prove[Value any](ctx context.Context, l *Ledger, query app.AnyQuery, request []byte, run func(*app.View) (Value, error)) (Answer[Value], error) {
-	floor := l.Seen()
+	floor := l.stateFloor()
 	best, err := nodes.AskFresh(ctx, l.Pool, 0, func(ctx context.Context, n *nodes.Node) (o outcome[Value], _ error) {
 		header, response, err := l.askProof(ctx, n, query, request, floor)
 		if err == nil {

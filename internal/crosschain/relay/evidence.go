@@ -41,11 +41,23 @@ func (p *pouch) holdsOldAnchor(horizon uint64) bool {
 
 // offer takes each piece straight to the provider. A pool can be full or be lost, so a piece stays until
 // it has been applied, or the horizon has passed it. Scene is the ledger of the offences.
-func (p *pouch) offer(ctx context.Context, scene Source, provider Node) (failure error) {
+func (p *pouch) offer(ctx context.Context, scene Source, provider Node) error {
 	unsettled := p.contents()
 	if len(unsettled) == 0 {
 		return nil
 	}
+	if c, isCrowd := provider.(crowd); isCrowd && len(c.members()) > 1 {
+		return p.offerToAll(ctx, scene, c.members())
+	}
+	return offerEach(ctx, unsettled, scene, provider, func(evidence *chain.Evidence, isSettled bool) {
+		if isSettled {
+			p.drop(evidence)
+		}
+	})
+}
+
+// offerEach tells of each piece that a node has taken, or has no use for.
+func offerEach(ctx context.Context, unsettled []*chain.Evidence, scene Source, provider Node, tell func(_ *chain.Evidence, isSettled bool)) (failure error) {
 	newest, err := provider.Header(ctx, 0)
 	if err != nil {
 		return fmt.Errorf("asking the provider for its horizon: %w", err)
@@ -55,9 +67,9 @@ func (p *pouch) offer(ctx context.Context, scene Source, provider Node) (failure
 		if err == nil {
 			err = provider.Deliver(ctx, &chain.Delivery{Evidence: timely})
 		}
-		if errors.Is(err, ledger.ErrRedundant) || errors.Is(err, errPaid) {
-			p.drop(evidence)
-		} else if err != nil {
+		if isSettled := errors.Is(err, ledger.ErrRedundant) || errors.Is(err, errPaid); isSettled || err == nil {
+			tell(evidence, isSettled)
+		} else {
 			failure = err
 		}
 	}

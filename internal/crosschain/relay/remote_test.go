@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,9 +12,12 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/codec"
 	"harbor/internal/crosschain/relay"
+	"harbor/internal/ledger/ledgertest"
 )
 
 // A refuser is a node's API that refuses every delivery, or is frozen.
@@ -72,4 +76,53 @@ func TestEvidenceThatUsesUpItsTimeLeavesThePacketItsOwn(t *testing.T) {
 		r.steps(25)
 		require.True(t, r.banned("v2"))
 	})
+}
+
+// A witness is the API of a provider's node that has seen a double-sign.
+type witness struct {
+	harborv1.LedgerServiceClient
+	header    *chain.CertifiedHeader
+	evidence  *chain.Evidence
+	lies      bool
+	delivered atomic.Bool
+}
+
+func (w *witness) WaitTurn(ctx context.Context, request *harborv1.WaitTurnRequest) (*harborv1.WaitTurnResponse, error) {
+	if request.EvidenceDigest != "" {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return &harborv1.WaitTurnResponse{Wanted: true, Height: 1, EvidenceDigest: "one", Evidence: [][]byte{codec.Encode(w.evidence)}}, nil
+}
+
+func (w *witness) GetHeader(context.Context, *harborv1.GetHeaderRequest) (*harborv1.GetHeaderResponse, error) {
+	return &harborv1.GetHeaderResponse{Block: api.CertifiedHeader(w.header)}, nil
+}
+
+func (w *witness) Deliver(context.Context, *harborv1.DeliverRequest) (*harborv1.DeliverResponse, error) {
+	w.delivered.Store(true)
+	return &harborv1.DeliverResponse{Redundant: w.lies}, nil
+}
+
+func TestOneLyingNodeKeepsNoEvidenceFromTheProvider(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{})
+	n.Run(3 * chain.Second)
+	header, evidence := &n.Provider.Last().CertifiedHeader, n.Provider.DoubleSign("v2", 2).Evidence
+	farAhead := *header
+	farAhead.Header.MaturedThrough = 100
+	for name, liar := range map[string]*witness{
+		"it is redundant": {header: header, evidence: evidence, lies: true},
+		"it is too old":   {header: &farAhead, evidence: evidence},
+		"it is taken":     {header: header, evidence: evidence},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				honest := &witness{header: header, evidence: evidence}
+				r := relay.Start(relay.Remote(liar, honest), relay.Lazy, slog.New(slog.DiscardHandler))
+				defer r.Close()
+				synctest.Wait()
+				require.True(t, honest.delivered.Load())
+			})
+		})
+	}
 }

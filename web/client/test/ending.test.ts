@@ -4,7 +4,12 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, before, type TestContext, test } from "node:test";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { GetBlocksResponseSchema, GetHeaderRequestSchema, QueryResponseSchema } from "../src/api.js";
+import {
+  GetBlocksResponseSchema,
+  GetHeaderRequestSchema,
+  QueryRequestSchema,
+  QueryResponseSchema,
+} from "../src/api.js";
 import { Client, ExpiredError, Key, type Profile, parseTransaction, pay, type Transaction } from "../src/index.js";
 import { Provider } from "../src/standing/provider.js";
 import { Devnet, eventually } from "./devnet.js";
@@ -90,6 +95,20 @@ test("no query is answered from a block past the end", async () => {
   const tessel = await new Client(profile, { fetch: oneIsAhead }).ledger(2);
   assert.notEqual(await tessel.queryUnverified("supply"), "undone");
   assert.ok(ahead);
+});
+
+test("no query is answered from a block before the end", async () => {
+  const lagging: typeof fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    if (!String(url).endsWith("/Query") || !response.ok) return response;
+    const given = fromBinary(QueryResponseSchema, new Uint8Array(await response.clone().arrayBuffer()));
+    const { minHeight } = fromBinary(QueryRequestSchema, init?.body as Uint8Array);
+    if (given.proof.length > 0 || minHeight >= given.height) return response;
+    const old = { ...given, height: given.height - 1n, answerJson: '"old"' };
+    return new Response(toBinary(QueryResponseSchema, old), { headers: { "content-type": "application/proto" } });
+  };
+  const tessel = await new Client(profile, { fetch: lagging }).ledger(2);
+  assert.notEqual(await tessel.queryUnverified("supply"), "old");
 });
 
 test("without the provider they are undecided, also to a clock that shows the time of the last block", async (t) => {

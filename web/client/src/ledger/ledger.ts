@@ -184,7 +184,7 @@ export class Ledger {
     await this.#confirmName(signal);
     const { nodes, history } = this.#source;
     const ask = () => {
-      const message = { name, requestJson: stringifyExact(request), minHeight: BigInt(history.highest) };
+      const message = { name, requestJson: stringifyExact(request), minHeight: BigInt(history.stateFloor) };
       return nodes.ask(async (attempt) => {
         const { service, options } = attempt;
         // An answer does not say whose it is.
@@ -200,9 +200,9 @@ export class Ledger {
   async #answer<T>(ask: () => Promise<DatedAnswer>, signal?: AbortSignal): Promise<T> {
     const { history } = this.#source;
     let answer = await this.#readLatest(ask, signal);
-    // A follower may not have heard of the ledger's end, and answer from a later block.
+    // A follower may not have heard of the ledger's end, and answer from a later block, or from an earlier one.
     if (!isLeased(answer)) await (precedesRetirement(answer) ? this.#glimpseEnd(signal) : this.#findEnd(signal));
-    if (history.isUndone(answer.height)) answer = await ask();
+    if (history.hasEnded && Number(answer.height) !== history.stateFloor) answer = await ask();
     if (answer.failure) throw new QueryError(answer.failure, answer.detail);
     return parseExact(answer.answerJson) as T;
   }

@@ -78,6 +78,11 @@ export class History {
     return Number.isFinite(this.#end);
   }
 
+  /** The lowest block from which a query may be answered. A ledger that has ended has only one state. */
+  get stateFloor(): number {
+    return this.hasEnded ? this.#end : this.highest;
+  }
+
   /** Says whether a block is known to be past the ledger's end. */
   isUndone(height: number | bigint): boolean {
     return height > this.#end;

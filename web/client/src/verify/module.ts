@@ -42,7 +42,7 @@ export class ModuleQueries {
     const { nodes, history } = this.#source;
     // A proof names the module that it needs. So the first try only learns which that is, as does one after an upgrade.
     for (;;) {
-      const message = { name, requestJson, prove: true, minHeight: BigInt(history.highest) };
+      const message = { name, requestJson, prove: true, minHeight: BigInt(history.stateFloor) };
       const { module, answer } = await nodes.ask(async (attempt) => {
         const response = await attempt.service.query(message, attempt.options);
         const { header } = await history.believe(attempt, response.block);
