@@ -8,13 +8,14 @@ import (
 	"harbor/chain"
 )
 
-// holderAt returns the ledger that this one's name meant at a time, as far back as takeovers have kept the name.
+// holderAt returns the first ledger of the line that had this one's name at a time or later. The line may have had others in between.
 // A ledger that was opened by its id stands for itself.
 func (l *Ledger) holderAt(ctx context.Context, t chain.Time) (*Ledger, error) {
 	if !l.byName {
 		return l, nil
 	}
 	currency, err := l.currency(ctx)
+	holder := l
 	// Ids fall along the way, down to the currency's.
 	for err == nil && l.domain.Ledger > currency {
 		var lineage Lineage
@@ -24,12 +25,14 @@ func (l *Ledger) holderAt(ctx context.Context, t chain.Time) (*Ledger, error) {
 				break
 			}
 		}
-		if lineage, err = l.Lineage(ctx); err != nil || lineage.Predecessor == nil || lineage.Predecessor.Name != l.name {
+		if lineage, err = l.Lineage(ctx); err != nil || lineage.Predecessor == nil {
 			break
 		}
-		l = l.client.Open(l.name, lineage.Predecessor.ID, lineage.Predecessor.Slot)
+		if l = l.client.Open(lineage.Predecessor.Name, lineage.Predecessor.ID, lineage.Predecessor.Slot); l.name == holder.name {
+			holder = l
+		}
 	}
-	return l, err
+	return holder, err
 }
 
 // checkCovers is for a statement, which is of one ledger. It fails if a period begins, or ends, while the name meant a predecessor.

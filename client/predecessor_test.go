@@ -59,3 +59,34 @@ func TestANameDoesNotHideItsPredecessorsEvents(t *testing.T) {
 		require.Len(t, deposits, 2)
 	}
 }
+
+func TestANameThatHasComeBackToItsLineStartsAtItsFirstLedger(t *testing.T) {
+	t.Parallel()
+	start := chain.TimeOf(time.Now().Add(-time.Hour))
+	w := serveWorld(t, servertest.NewOf(t, ledgertest.Config{Start: start, Consumers: []string{"quill"}}))
+	var heir *ledgertest.Ledger
+	w.Edit(func(n *ledgertest.Network) {
+		heir = n.Consumer("quill")
+		heir.Send("alice", pay(bob, 1)...)
+	})
+	profile := w.profile()
+	for _, name := range []string{"second", "quill"} {
+		w.Edit(func(n *ledgertest.Network) {
+			n.Pass(provider.Motion{Retire: new(heir.ID())})
+			n.RunUntil(chain.Day, func() bool {
+				return ledgertest.Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: heir.ID()}).State == provider.StateRetired
+			})
+			heir = n.LaunchAs(n.NewSuccessor(name, heir))
+			heir.Send("alice", pay(bob, 2)...)
+			n.Step()
+		})
+		profile.URLs[name] = append(profile.URLs[name], w.Serve(name).URL)
+	}
+	quill, err := w.connect(profile, client.Options{}).Ledger(t.Context(), "quill")
+	require.NoError(t, err)
+	for _, filter := range []client.EventFilter{{}, {OneLedger: true, Period: client.Period{Since: start}}} {
+		deposits, _, err := readEvents(t, quill, filter)
+		require.NoError(t, err)
+		require.Len(t, deposits, 3)
+	}
+}
