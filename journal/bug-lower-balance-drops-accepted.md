@@ -1,18 +1,14 @@
-# An accepted payment is never saved, with no fault at all
+# An accepted payment was dropped when its sender spent elsewhere
 
-**Found by.** An independent tester (a model), whose report this is.
+**Found by.** An independent tester (a model).
 
-**Kind:** accepted request dropped. **Promises:** The manual ("keeps forwarding until it is saved"), the manual (no restart, cut, flood or stall here).
+**How it showed.** On a ledger with a fee of 1, an account with 1,000 paid 500 through one node, and 400 and 300 through another. All three were accepted. The third should have been saved as failed.
+Where the first reached a block alone, the third expired instead: 1 to 8 payments in each run of 900 to 2,700. No funds were lost.
 
-**Trigger (plain use):** a ledger with a fee of 1; an account with 1,000 pays 500 through one node, and 400 and 300 through another, around a block's edge. All three are in `accepted`.
+**Cause.** The door takes a sender's transactions only while its funds cover all their amounts. The pool applied that test again after every block, though only the fee decides whether a block may hold a transaction.
 
-**Expected:** the third is saved as `failed` (`insufficient_funds`), as it is when all land in one block. **Got:** it is dropped, and `expired` at the end of its life, although the sender holds 98 and can pay the fee.
-No funds are lost. By reading, it is also dropped if a deposit in the next block would have made it succeed, and so is all that follows it by `after`.
+**Fix.** A client's transaction stays for as long as its own fee can be paid. Leaders still take only what the funds cover, so it waits until those before it have run.
 
-**Cause:** `Pool.keeps` (internal/engine/mempool/pool.go) applies the admission test `pledges.cover` again after every block. It demands the sum of amounts, though only the fees decide whether a block may hold them.
-**Fix:** keep (or park) an accepted entry while `Gate.Renew` says that its fee can be paid.
+**Cost.** Its node forwards it in vain for a block or two. A sender could make that last, with payments that are sure to fail. So each such block counts as waste toward the leash, which then holds every sender to a few transactions more than it has had saved.
 
-**Runs:** 3 of 3 (1 of 882, 8 of 2,680, 6 of 2,670 payments). `--control` (enough funds): 0 of 2,700. Raw `Submit`; the clients' resending was not tried.
-A caller that still waits is told by the `dropped` field (read, not run), so the drop is by design; the manual have no such exception.
-
-**Open.** `bugs/run lower-balance-drops-accepted` shows it, and is expected to fail. No fix has been tried.
+**Test.** `TestAnAcceptedPaymentIsSavedThoughItsSenderHasSinceSpentElsewhere` failed before.

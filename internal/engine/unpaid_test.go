@@ -195,3 +195,14 @@ func TestABlockPastWhatAValidatorChecksIsTakenOnceAQuorumVouchesForIt(t *testing
 	require.NoError(t, f.listener.hear(f.leader.index, &wire.Message{Certificate: f.certify(commit, f.allBut(f.listener)...)}))
 	require.Equal(t, commit.Block, f.listener.Head().Hash)
 }
+
+func TestAnAcceptedPaymentIsSavedThoughItsSenderHasSinceSpentElsewhere(t *testing.T) {
+	c := newFeeCluster(t, 1000)
+	entry, late := c.anyBut(c.leaderAt(4)), slices.Concat(c.signedBy(0, 1, paying(400)), c.signedBy(0, 1, paying(300)))
+	c.loses = func(l letter, m *wire.Message) bool { return l.from == entry.index && m.Forward != nil }
+	c.leaderAt(4).take(c.signedBy(0, 1, paying(500))...)
+	entry.take(late...)
+	require.Equal(t, 1, c.txsIn(4))
+	c.loses = nil
+	require.Equal(t, 2, c.txsIn(5)+c.txsIn(6)+c.txsIn(7))
+}

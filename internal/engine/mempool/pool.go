@@ -253,8 +253,10 @@ func (p *Pool) Since(mark uint64) ([]*Entry, uint64) {
 }
 
 // Sweep brings the pool up to a new block, and shows left each entry that it removes: those that are saved,
-// that have expired, that never can follow their predecessor, whose senders' funds no longer cover them, and
-// for which stands is false. stands renews an entry's pledge.
+// that have expired, that never can follow their predecessor, and for which stands is false. stands renews an entry's pledge.
+//
+// A client's entry stays though its sender's funds no longer cover all pledges, since a block will save it, if only as failed.
+// Leaders turn it away until those before it have gone, so meanwhile it counts as waste. An offer leaves, and is sent again.
 func (p *Pool) Sweep(final Ledger, stands func(*Entry) bool, left func(e *Entry, saved bool)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -265,16 +267,20 @@ func (p *Pool) Sweep(final Ledger, stands func(*Entry) bool, left func(e *Entry,
 	wasted := 0
 	// A ready entry lies after its predecessor, whose fate is thus known.
 	for _, e := range slices.Concat(p.ready.entries, p.Parked()) {
-		if e.saved = final.Saved(e.ID); !e.saved && p.keeps(e, final, stands) {
-			continue
-		}
-		if !e.saved && e.place != 0 {
+		e.saved = final.Saved(e.ID)
+		stays := !e.saved && p.mayBeSaved(e, final, stands)
+		isCovered := stays && p.pledges.cover(e)
+		if !e.saved && !isCovered && e.place != 0 {
 			wasted++
 		}
-		left(e, e.saved)
-		p.remove(e)
+		if isCovered || stays && p.isOfClients() {
+			p.keep(e, final)
+		} else {
+			left(e, e.saved)
+			p.remove(e)
+		}
 	}
-	if p.floor == 0 {
+	if p.isOfClients() {
 		p.leash.onBlock(p.ready.entries, wasted)
 	}
 	p.ready.entries = slices.DeleteFunc(p.ready.entries, (*Entry).Gone)
@@ -287,16 +293,22 @@ func (p *Pool) Sweep(final Ledger, stands func(*Entry) bool, left func(e *Entry,
 	}
 }
 
-// keeps reports whether an unsaved entry may stay, and makes it ready if it was only parked for the last block.
-func (p *Pool) keeps(e *Entry, final Ledger, stands func(*Entry) bool) bool {
+func (p *Pool) isOfClients() bool { return p.floor == 0 }
+
+func (p *Pool) mayBeSaved(e *Entry, final Ledger, stands func(*Entry) bool) bool {
 	isReady, err := p.judge(e, final)
-	if err != nil || e.Guard.Expiry <= final.Time || !stands(e) || e.place != 0 && !isReady || !p.pledges.cover(e) {
-		return false
+	return err == nil && e.Guard.Expiry > final.Time && stands(e) && (e.place == 0 || isReady)
+}
+
+// keep carries an entry over a block, and makes it ready if it was only parked for that block.
+func (p *Pool) keep(e *Entry, final Ledger) {
+	p.pledges.add(e.Purse(), e.Pledge)
+	if e.place != 0 {
+		return
 	}
-	if p.pledges.add(e.Purse(), e.Pledge); e.place == 0 && isReady {
+	if isReady, _ := p.judge(e, final); isReady {
 		p.unpark(e)
 	}
-	return true
 }
 
 func (p *Pool) remove(e *Entry) {

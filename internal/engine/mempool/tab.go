@@ -22,7 +22,7 @@ func (p *Pool) OpenTab() *Tab { return &Tab{pool: p, byOwner: map[Owner]int{}, p
 func (t *Tab) IsFull(backlog bool) bool {
 	t.pool.mutex.RLock()
 	defer t.pool.mutex.RUnlock()
-	return t.pool.floor == 0 && t.pool.left(backlog, 0) <= t.bytes
+	return t.pool.isOfClients() && t.pool.left(backlog, 0) <= t.bytes
 }
 
 // Reserve takes room in an owner's share for a transaction that is ready.
