@@ -1,15 +1,15 @@
-# A short cut just after a restart makes a validator stamp blocks in the future
+# A short cut just after a restart made a validator stamp blocks in the future
 
-**Found by.** An independent tester (a model), whose report this is.
+**Found by.** An independent tester (a model).
 
-**Kind:** wrong block times; minor. New: my recorder's `statuses` and `refusals` checks found it. **Promise:** The manual (blocks are due by the median of the validators' clocks). It stayed within `clock_allowance`, so the manual held.
+**How it showed.** A node restarted, and was cut off for 3 s within two seconds of linking. For about ten seconds its blocks were stamped 1.2 to 1.4 s ahead, though all hosts shared one clock. Transactions expired that much early.
 
-**Trigger (ordinary):** a node restarts, and is cut off for 3 s within two seconds of linking. All hosts share one clock.
-**Got:** for about ten seconds, its blocks come early and are stamped 1.2 to 1.4 s in the future. In the record (power cut, then a partition), nodes refused transactions as `expired` 1.2 s before their expiry, and an accepted one became `expired` 0.6 s before it. Those had short lives, and none was saved later.
+**Cause.** Blocks are stamped by the median of the validators' clocks. A link's first ping waited out the cut, and its answer was read as if both ways had taken equally long. Every peer thus seemed half of the cut ahead.
 
-**Cause (read):** a link's first ping leaves at the first sweep, and waits out the cut. `reading.next` (internal/p2p/peer/clock.go) then has `Ahead` = `Error` = half of the round trip. `Survey.Offset` (internal/engine/clockcheck) uses `likelyGap`, which ignores `Error`, and `AgreedTime` stamps by it.
-**Same mistake:** `MostAreWithin`. **Fix:** count a reading with a large `Error` as unheard (or use `leastGap`), and ping again at once.
+**Fix.** A reading says how much of its round trip lay beyond the link's shortest. That wait may all have been one way, so only a gap beyond it counts. The message about a ledger that waits for its clocks goes by the same rule.
 
-**Runs:** 3 of 3 with the final script (up to four tries each). `--control` cuts six seconds later, and passes. A cut of 5.5 s, or a pause of the peers, did not show it.
+**Not chosen.** Counting only what lies beyond the whole error would hide a wrong clock of up to 150 ms between continents. A second ping at once would add traffic to a link that is late.
 
-**Open.** `bugs/run cut-after-restart-skews-time` shows it, and is expected to fail. No fix has been tried.
+**Cost.** After a slow first answer, a clock that really is wrong is corrected in full only by the next reading.
+
+**Tests.** `TestAnswersThatWaitedOutACutMoveNoClock` failed before. `TestASlowAnswerNeitherMakesAGapNorBlursOne` checks the reading itself.

@@ -34,7 +34,7 @@ func (s Survey) Offset() time.Duration { return s.agreed(s.Power/2, Witness.like
 // That counts this node's own power, and no validator that is unheard.
 func (s Survey) MostAreWithin(span time.Duration, own uint64) bool {
 	for _, w := range s.Witnesses {
-		if w.Ahead <= span {
+		if w.likelyGap() <= span {
 			own += w.Power
 		}
 	}
@@ -69,9 +69,13 @@ func (s Survey) agreed(over uint64, sureOf func(Witness) time.Duration) time.Dur
 	return behind + max(reached(), 0)
 }
 
-func (w Witness) likelyGap() time.Duration { return w.Ahead }
+func (w Witness) likelyGap() time.Duration { return w.gapBeyond(w.Queued) }
 
-func (w Witness) leastGap() time.Duration { return max(w.Ahead-w.Error, 0) + min(w.Ahead+w.Error, 0) }
+func (w Witness) leastGap() time.Duration { return w.gapBeyond(w.Error) }
+
+func (w Witness) gapBeyond(doubt time.Duration) time.Duration {
+	return max(w.Ahead-doubt, 0) + min(w.Ahead+doubt, 0)
+}
 
 // A Verdict is what the validators' clocks say of this one.
 type Verdict struct {

@@ -54,3 +54,14 @@ func TestTheWarningComesBeforeProposalsAreRefused(t *testing.T) {
 	require.Contains(t, late.Problem(), "clock is 1m0s behind")
 	require.True(t, late.BreaksVoting())
 }
+
+func TestAnswersThatWaitedOutACutMoveNoClock(t *testing.T) {
+	for _, ahead := range []time.Duration{1400 * time.Millisecond, -1400 * time.Millisecond} {
+		late := Witness{peer.ClockGap{Ahead: ahead, Error: 1450 * time.Millisecond, Queued: ahead.Abs()}, 1}
+		s := Survey{[]Witness{late, late, late}, 4}
+		require.Zero(t, s.Offset())
+		require.False(t, s.MostAreWithin(-time.Second, 1))
+	}
+	far := Witness{peer.ClockGap{Ahead: 100 * time.Millisecond, Error: 150 * time.Millisecond}, 1}
+	require.Equal(t, far.Ahead, Survey{[]Witness{far, far, far}, 4}.Offset(), "distance alone hides no gap")
+}

@@ -21,7 +21,11 @@ const (
 )
 
 // A ClockGap is how far a peer's wall clock is ahead of this process's, give or take Error.
-type ClockGap struct{ Ahead, Error time.Duration }
+type ClockGap struct {
+	Ahead, Error time.Duration
+	// Queued is the part of Error that distance does not explain. Distance is about the same both ways, but a wait may all have been one way.
+	Queued time.Duration
+}
 
 // A reading is a ClockGap, with when it was taken by the wall clock and by the monotonic one.
 type reading struct {
@@ -42,14 +46,14 @@ func (r *reading) step(now chain.Time) time.Duration {
 
 func (r *reading) current(now chain.Time) ClockGap {
 	step := r.step(now)
-	return ClockGap{r.Ahead - step, r.Error + step.Abs() + time.Since(r.at)/driftShare}
+	return ClockGap{r.Ahead - step, r.Error + step.Abs() + time.Since(r.at)/driftShare, r.Queued}
 }
 
 // next takes the time in a pong, which the peer may have read at any moment of the round trip. A slow
-// answer does not replace a sharper reading that it agrees with. r may be nil.
-func (r *reading) next(ours, theirs chain.Time, roundTrip time.Duration) *reading {
+// answer does not replace a sharper reading that it agrees with. shortest is the link's least round trip. r may be nil.
+func (r *reading) next(ours, theirs chain.Time, roundTrip, shortest time.Duration) *reading {
 	const rounding = time.Millisecond
-	gap := ClockGap{min(theirs, ours+farthestClock).Std().Sub(ours.Std()) + roundTrip/2, roundTrip/2 + rounding}
+	gap := ClockGap{min(theirs, ours+farthestClock).Std().Sub(ours.Std()) + roundTrip/2, roundTrip/2 + rounding, (roundTrip - shortest) / 2}
 	if r != nil {
 		if old := r.current(ours); old.Error < gap.Error && (old.Ahead-gap.Ahead).Abs() <= gap.Error {
 			gap = old

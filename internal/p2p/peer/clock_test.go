@@ -14,17 +14,20 @@ import (
 
 func TestASlowAnswerNeitherMakesAGapNorBlursOne(t *testing.T) {
 	const ours = chain.Time(1 << 40)
+	const trip = 100 * time.Millisecond
 	var none *reading
-	sharp := none.next(ours, ours+650, 100*time.Millisecond)
-	require.Equal(t, ClockGap{700 * time.Millisecond, 51 * time.Millisecond}, sharp.ClockGap)
+	sharp := none.next(ours, ours+650, 100*time.Millisecond, trip)
+	require.Equal(t, ClockGap{700 * time.Millisecond, 51 * time.Millisecond, 0}, sharp.ClockGap)
+	held := none.next(ours, ours-50, 3*time.Second, trip)
+	require.Equal(t, held.Ahead, held.Queued, "a ping that waited out a cut shows no gap beyond its wait")
 	synctest.Test(t, func(t *testing.T) {
 		sharp.at = time.Now()
-		require.Equal(t, sharp.ClockGap, sharp.next(ours, ours-1200, 2*time.Second).ClockGap)
-		require.Equal(t, time.Minute+time.Second, sharp.next(ours, ours+60_000, 2*time.Second).Ahead)
+		require.Equal(t, sharp.ClockGap, sharp.next(ours, ours-1200, 2*time.Second, trip).ClockGap)
+		require.Equal(t, time.Minute+time.Second, sharp.next(ours, ours+60_000, 2*time.Second, trip).Ahead)
 		require.Equal(t, -300*time.Millisecond, sharp.current(ours+1000).Ahead, "a step of our own shows at once")
 	})
-	require.Positive(t, none.next(ours, math.MaxUint64, time.Second).Ahead)
-	require.Negative(t, none.next(ours, 0, time.Second).Ahead)
+	require.Positive(t, none.next(ours, math.MaxUint64, time.Second, trip).Ahead)
+	require.Negative(t, none.next(ours, 0, time.Second, trip).Ahead)
 }
 
 func TestBothEndsSeeAClockGoWrongAndBePutRight(t *testing.T) {

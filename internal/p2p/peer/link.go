@@ -215,7 +215,7 @@ func (l *link) receiveAll(handler Handler) error {
 			}
 		case f.kind == kindPong:
 			if roundTrip, isTrue := l.pulse.answer(f.number, time.Now()); isTrue {
-				l.clock.Store(l.clock.Load().next(l.mesh.config.Clock(), f.clock, roundTrip))
+				l.clock.Store(l.clock.Load().next(l.mesh.config.Clock(), f.clock, roundTrip, l.pulse.roundTrip()))
 			}
 		case f.message == nil:
 			l.limitIfStranger()
