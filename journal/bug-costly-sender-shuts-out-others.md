@@ -10,4 +10,8 @@
 
 **Test.** `TestOneSendersCostlyTransactionsKeepOthersOutOfOneBlockAtMost` now ends with a newcomer at the flooded node. It also demands again that each leader holds all 2,000 costly transactions: what the door refuses arrives as another member's offer.
 
-**Cost.** A few more passes over the pool in each block, only while the cut is in force. A burst that is spread over a dozen senders or more at one node still shuts that node's door until their queues have drained (read, not run).
+**Cost.** A few more passes over the pool in each block, only while the cut is in force.
+
+**A burst from a dozen senders.** That fix counted a block's part of each other sender's queue against a newcomer, and a node holds twelve such parts. So twelve senders still shut the door.
+Senders take turns, so a newcomer's first transaction waits for only one of each other's. Now only about as much of each queue counts as the newcomer holds itself.
+`TestABurstFromManySendersLeavesANewcomerRoom` failed before. The door still shuts when one transaction of each sender is over twelve blocks' work. Those senders look just like the newcomer, and came first.

@@ -1,21 +1,22 @@
-# A quiet ledger never notices that its links have become slower, so it accepts a whole burst and lets most of it expire
+# A quiet ledger on links that had become slower accepted a burst, and let most of it expire
 
-**Found by.** An independent tester (a model), whose report this is.
+**Open,** though eased.
 
-**Kind:** broken promise.
+**Found by.** An independent tester (a model).
 
-**Promise:** The manual, an overloaded node refuses what might expire in its queue, and the manual. The known issue says that full links hit "a payment with only 10 s to live". These had 64 s. This may be that issue's untraced expiry at a flood's onset.
+**How it showed.** Seven validators started on fast links, and were later left 8 Mbit/s each. After 30 quiet seconds each node was offered 3 MB, once, with 64 s to live. Nearly all 7,700 were accepted, and about two thirds expired.
 
-**Trigger:** seven validators start on fast links, and are later left 8 Mbit/s each, as by a cap or by other traffic. After 30 quiet seconds, each node is offered 1,100 mints of 2.7 KB, once. There is no cut, restart or further load.
+**Cause.** A door counted on the rate that validators had offered. A quiet ledger never times its links again, so that offer was as old as the nodes.
 
-**Expected:** what is accepted is saved.
+**Fix.** A door counts on no more than blocks have lately carried, as TCP does after a pause. Before they have shown more, it takes the ledger to carry 128 KiB a second, shared among the validators.
+Timing idle links was not chosen. It costs padding for ever, and a link can become slower just after any trial.
 
-**Got:** 7,700 and 7,593 of 7,700 were accepted. In samples of 400, **250 and 273 expired**. The ledger made only 36 and 45 blocks in 75 s. It saved about 7 MB in that time, though each uplink could carry 65 MB.
+The tester's script then passed in one run: 3,108 were accepted, and all of a sample of 400 were saved. But the pools emptied with only about 5 s to spare. With half that floor they took nearly as long.
 
-**Cause** (read; the control agrees): `internal/engine/flow/trial.go`. `trialGap` returns `pace.Never` while blocks are under 16 KiB, and `needsBareTrial` is false once `proven` is set. So the measurement from the node's start stands for any length of time. In `allowance.go`, `allow` gives *every* entry node all the spare room of that outdated window, times 1.75 or more. `mempool.Limits.reaches` goes by the same window. By the first new trial, the pools are already full.
+**What is still open.** Shares, credit and blocks still go by the old offer. So the first rounds are far too large, and fail one after another. In the simulator, where downlinks are slowed too, the first block took 13 to 30 s
+with a floor half as large again, and much of the burst expired. Untried: letting shares and blocks start slowly too, and shrinking a block further after its second failure.
 
-**Suggested fix:** let an old measurement fade. Let a door open only a few times wider than what blocks have lately carried, as TCP restarts slowly after an idle time.
+**Cost.** The first block of a burst on a quiet ledger is smaller. With a minute to live, one node of four takes about 13,000 payments at once, and one of 150 about 370. Each block that saves them opens the door further, and clients send the rest again.
 
-**Repeats:** 3 of 3, with a first run in which 207 of 500 expired. In the control the links are as slow from the nodes' start. There 832 were accepted, and none of the sample expired. Such runs with 4, 7 and 16 validators passed too.
-
-**Open.** `bugs/run stale-uplink-expires-accepted` shows it, and is expected to fail. No fix has been tried.
+**Test.** `TestADoorCountsOnLittleMoreThanBlocksHaveLatelyCarried`. `TestAQuietLedgerWhoseLinksHaveSlowedSavesWhatItAcceptsOfABurst` is expected to fail.
+Two tests of fast paths began with 1.6 MB at each node of a quiet ledger. The same transactions now enter as those from before a restart do, and the tests demand what they did.

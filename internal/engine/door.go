@@ -65,6 +65,9 @@ func (d *Door) PinHead() (*ledger.Head, *state.Version) { return d.machine.Load(
 // Pending reports whether a client's transaction waits in this node's pool.
 func (d *Door) Pending(id chain.TxID) bool { return d.clients.Has(id) }
 
+// Waiting returns all of those, each after its predecessor.
+func (d *Door) Waiting() [][]byte { return d.clients.Raw() }
+
 // openSieve returns a sieve for what is at this node now. The caller closes its gate.
 func (d *Door) openSieve() verify.Sieve {
 	sieve := verify.Sieve{Gate: d.machine.Load().OpenGate(d.clock.Now())}
@@ -81,16 +84,25 @@ type Batch struct {
 	// Settle, if set before Engine.Admit, is told of each transaction that this batch adds to the pool, as that
 	// leaves, whether it was saved. It must not block.
 	Settle     func(saved bool)
+	origin     mempool.Origin
 	candidates []verify.Candidate
 }
 
 // Check does all the costly work on transactions, signatures included. Engine.Admit does the rest.
 // backlog is the client's word that these have waited long, and may give way to fresh ones.
 func (d *Door) Check(raw [][]byte, backlog bool) *Batch {
+	return d.check(raw, backlog, mempool.NotAdopted)
+}
+
+// Recheck is Check for what this node accepted before its restart.
+func (d *Door) Recheck(raw [][]byte) *Batch { return d.check(raw, false, mempool.AdoptedFromMember) }
+
+func (d *Door) check(raw [][]byte, backlog bool, origin mempool.Origin) *Batch {
 	sieve := d.openSieve()
+	sieve.Origin = origin
 	gate := sieve.Gate
 	defer gate.Close()
-	b := &Batch{Admissions: make([]Admission, len(raw)), candidates: d.verifier.Screen(raw, sieve, d.clients, intake.SenderOf, backlog)}
+	b := &Batch{Admissions: make([]Admission, len(raw)), origin: origin, candidates: d.verifier.Screen(raw, sieve, d.clients, intake.SenderOf, backlog)}
 	if closed := d.closed(gate.Head); closed != nil {
 		for i := range b.candidates {
 			c := &b.candidates[i]

@@ -15,7 +15,7 @@ import (
 
 // Admit pools the transactions of a batch that still stand, and sends them on toward a leader.
 func (e *Engine) Admit(b *Batch) {
-	e.intake.Admit(b.candidates, b.Settle)
+	e.intake.Admit(b.candidates, b.origin, b.Settle)
 	b.answer(e.untilRoom())
 	if slices.ContainsFunc(b.Admissions, func(a Admission) bool { return a.Err == nil }) {
 		e.advance()

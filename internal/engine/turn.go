@@ -58,6 +58,8 @@ func (e *Engine) step(h *height.Height, alarm *pace.Alarm) bool {
 	}
 	if e.standing.TakesDeliveries(h) {
 		e.intake.Forward(h, alarm)
+	} else {
+		e.intake.HandOver(h, alarm)
 	}
 	return e.proposer.Advance(h, alarm)
 }

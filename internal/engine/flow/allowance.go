@@ -76,6 +76,8 @@ func (w *Window) allow(last Outcome) Allowance {
 	if last.Left > share {
 		sure = max(int(s.saved/4), share)
 	}
+	// An offer may rest on a link that was timed long ago. As TCP does after a pause, the door goes by what blocks have carried.
+	sure = min(sure, max(provenGrowth*max(last.Saved, int(s.saved/4), max(last.Bytes, int(s.bytes/4))/members), w.unprovenBytes()/members, 1))
 	spare := max(reported, s.window/4-last.Bytes, 0) * max(expected-last.Left, 0) / expected
 	// Blocks differ, so a queue of nearly one more must not cost anyone a refusal.
 	blocksUnderWay := min(1.75+2*w.Pace.Usual().Seconds()/w.Pace.Period().Seconds(), 4)
@@ -93,6 +95,15 @@ func (w *Window) allow(last Outcome) Allowance {
 	}
 	return s.withinRules(a, last, members)
 }
+
+const (
+	// provenGrowth makes up for the half of Sure that a door does not count on.
+	provenGrowth = 2
+	// unprovenRate, in bytes a second, is what a ledger is taken to carry before its blocks have shown more.
+	unprovenRate = 256 << 10
+)
+
+func (w *Window) unprovenBytes() int { return int(unprovenRate * w.Pace.Period().Seconds()) }
 
 // exhaustedBlocksHeld is a queue that is saved well within a minute.
 const exhaustedBlocksHeld = 12

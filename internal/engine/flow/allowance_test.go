@@ -19,3 +19,14 @@ func TestBlocksThatRunOutOfWorkShutTheDoorThoughTheyHaveSpareBytes(t *testing.T)
 	}
 	require.Greater(t, r.OnFinal(Outcome{Spare: mega}).Held, mega, "the door opens again")
 }
+
+func TestADoorCountsOnLittleMoreThanBlocksHaveLatelyCarried(t *testing.T) {
+	r := newRig(t)
+	r.work(5, mega, 40*mega)
+	var quiet Allowance
+	for range 30 {
+		quiet = r.OnFinal(Outcome{Spare: 10 * mega})
+	}
+	require.LessOrEqual(t, 10*quiet.Sure, unprovenRate, "the links may have become slower since")
+	require.GreaterOrEqual(t, r.OnFinal(Outcome{Bytes: mega / 2, Saved: mega / 2, Spare: 10 * mega}).Sure, mega/2)
+}

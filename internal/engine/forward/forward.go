@@ -79,6 +79,8 @@ type batch struct {
 	fresh, backlog purse
 	// isAimed is false while its leaders have only been asked for credit.
 	isAimed bool
+	// isAdopted means that it went to no leader, but to a validator that was asked to see to it.
+	isAdopted bool
 }
 
 // Own is what a node has for a block that it leads itself.

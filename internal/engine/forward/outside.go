@@ -1,6 +1,8 @@
 package forward
 
 import (
+	"slices"
+
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
@@ -9,13 +11,30 @@ import (
 // AdvanceOutside is Advance for a node outside the set, at some height. It sees no rounds, so it asks a
 // validator to adopt what it holds, and another after each block that lacks it.
 func (f *Forwarder) AdvanceOutside(height uint64, alarm *pace.Alarm) []outbox.Letter {
+	return f.adoptVia(height, f.chooseVia, alarm)
+}
+
+// AdvanceBehind is Advance for a node that lags behind a turn, which a block with some number belongs to. It cannot see
+// what the newest blocks lack, so it asks a validator that has come that far, and another every few turns.
+func (f *Forwarder) AdvanceBehind(turn, number uint64, alarm *pace.Alarm) []outbox.Letter {
+	isSpent := func(b *batch) bool { return !b.isAdopted || b.height+stuckAfter <= turn }
+	if slices.ContainsFunc(f.sent, isSpent) {
+		f.via = nil
+		f.takeBack(isSpent)
+	}
+	return f.adoptVia(turn, func(*pace.Alarm) *peerset.Peer {
+		return f.Peers.Next(func(p *peerset.Peer) bool { return p.Seat >= 0 && p.Claimed >= number && !f.Peers.IsPathBroken(p.Seat) })
+	}, alarm)
+}
+
+func (f *Forwarder) adoptVia(height uint64, choose func(*pace.Alarm) *peerset.Peer, alarm *pace.Alarm) []outbox.Letter {
 	f.unsent.Fill(f.Pool)
 	if f.via != nil && f.Peers.ByID(f.via.ID) != f.via {
 		f.via = nil
 		f.takeBack(func(*batch) bool { return true })
 	}
 	if f.via == nil {
-		if f.via = f.chooseVia(alarm); f.via == nil {
+		if f.via = choose(alarm); f.via == nil {
 			return nil
 		}
 	}
@@ -23,7 +42,7 @@ func (f *Forwarder) AdvanceOutside(height uint64, alarm *pace.Alarm) []outbox.Le
 	letters := f.deliver(nil, f.via.Keys[0], via, height)
 	if f.unsent.Bytes() > 0 && alarm.Reached(f.notBefore) {
 		b := f.batchFor(height, f.via.Keys, nil)
-		b.fresh.unasked, b.backlog.unasked = f.allowance.Held, f.allowance.Held/2
+		b.isAdopted, b.fresh.unasked, b.backlog.unasked = true, f.allowance.Held, f.allowance.Held/2
 		letters = f.pack(letters, via, f.take(b), true)
 		f.pause(4*shortestPause, alarm)
 	}

@@ -58,3 +58,9 @@ func (h *Height) MissesTurn() bool {
 	behind := h.BlocksBehind()
 	return h.Behind && (behind == 0 || behind > h.Parent.MostQuickBlocks())
 }
+
+// TurnsBehind is how many whole turns the others have ended at the least, beyond the blocks of this node.
+func (h *Height) TurnsBehind() uint64 { return h.BlocksBehind() / (h.Parent.MostQuickBlocks() + 1) }
+
+// Lags reports whether the next turn is over too. A node that is only a little late still knows whom to send to.
+func (h *Height) Lags() bool { return h.Behind && h.TurnsBehind() >= 2 }

@@ -23,6 +23,8 @@ func (in *Pools) Forward(h *height.Height, alarm *pace.Alarm) {
 	case !in.forwarder.HasWork():
 	case h.Self < 0:
 		in.Out.Post(in.forwarder.AdvanceOutside(h.Turn, alarm)...)
+	case h.Lags():
+		in.HandOver(h, alarm)
 	default:
 		gaveUp := h.Signed(chain.KindSkip) && in.Seat.MaySign(h)
 		letters, own := in.forwarder.Advance(in.forwarder.Turns(h, gaveUp, alarm), alarm)
@@ -40,6 +42,14 @@ func (in *Pools) Forward(h *height.Height, alarm *pace.Alarm) {
 			in.forwarder.OnCredit(h.Self, grant.Credit)
 			alarm.Set(alarm.Now)
 		}
+	}
+}
+
+// HandOver has another validator adopt what this node has accepted, if the others have gone on without it.
+// The leaders that it knows of have had their turns.
+func (in *Pools) HandOver(h *height.Height, alarm *pace.Alarm) {
+	if h.Behind && in.forwarder.HasWork() {
+		in.Out.Post(in.forwarder.AdvanceBehind(h.Turn+h.TurnsBehind(), h.NetworkHeight, alarm)...)
 	}
 }
 
@@ -133,20 +143,24 @@ func (in *Pools) OnFinal(h *height.Height, executed *ledger.Executed, savedBytes
 	in.Allow(block)
 }
 
-// blocksMissed is how many blocks in a row may take nothing from a node that has a queue, as when their leaders fail.
-const blocksMissed = 3
+const (
+	// blocksMissed is how many blocks in a row may take nothing from a node of a full ledger. No node can foresee a cut
+	// or a leader's failure, and a full ledger has no room to make up for one.
+	blocksMissed = 12
+	// longestMiss leaves most of a client's usual minute, however slow blocks are.
+	longestMiss = 20 * time.Second
+)
 
 // Allow sets how much the node takes from its clients, and sends to a leader, until the next block.
 func (in *Pools) Allow(last flow.Outcome) {
 	allowance := in.Window.OnFinal(last)
 	period, now := in.Window.Span(), in.Uptime()
 	limits := mempool.Limits{Bytes: allowance.Held, Backlog: allowance.Backlog, Modest: allowance.Modest, From: in.head.Time, Rate: float64(allowance.Sure) / period.Seconds()}
-	if allowance.IsFull || last.Left > allowance.Share {
-		missed := blocksMissed * period
-		// A carrier's pool is as full as this one, so leaders beyond a cut may get nothing.
-		if in.Rider.SeesCut(now) {
-			missed *= 2
-		}
+	missed := min(blocksMissed*period, longestMiss)
+	if allowance.IsFull || last.Left > allowance.Share || in.Rider.SeesCut(now) {
+		in.strainedUntil = now + missed
+	}
+	if now < in.strainedUntil {
 		limits.From = limits.From.Add(chain.DurationOf(missed))
 	}
 	in.Clients.Allow(limits)

@@ -68,6 +68,8 @@ type Pools struct {
 	turn flow.Outcome
 	// allowedAt is the uptime of the newest block.
 	allowedAt time.Duration
+	// Until strainedUntil, the door goes by a ledger that has more to save than its blocks hold.
+	strainedUntil time.Duration
 }
 
 // New returns empty pools, which need a call of Use.
@@ -103,8 +105,8 @@ func (in *Pools) final() mempool.Ledger {
 
 // Admit pools those of a client's checked transactions that still stand, and notes on the others why not. settle,
 // if set, is told whether each was saved, as it leaves the pool.
-func (in *Pools) Admit(candidates []verify.Candidate, settle func(saved bool)) {
-	in.add(in.Clients, candidates, SenderOf, mempool.Entry{Settle: settle})
+func (in *Pools) Admit(candidates []verify.Candidate, origin mempool.Origin, settle func(saved bool)) {
+	in.add(in.Clients, candidates, SenderOf, mempool.Entry{Origin: origin, Settle: settle})
 }
 
 // add pools the candidates that stand, each as an entry like a model, and returns how many were worth their check.
@@ -130,7 +132,10 @@ func (in *Pools) OnForward(h *height.Height, p *peerset.Peer, m *wire.Forward) {
 	switch {
 	case len(m.Txs) == 0 || m.Adopt && !in.TakesClients(h.Parent):
 		return
+	case m.Adopt && p.Seat >= 0:
+		arrival.Origin = mempool.AdoptedFromMember
 	case m.Adopt:
+		arrival.Origin = mempool.AdoptedFromOutside
 	case p.Seat < 0 || h.Self < 0 || !in.InTouch():
 		return
 	default:
@@ -151,7 +156,7 @@ func (in *Pools) onChecked(a *verify.Arrival) {
 		in.Peers.Drop(a.From, in.Uptime())
 		return
 	}
-	in.Peers.Refund(a.From, peerset.CostOfCopy*time.Duration(in.add(a.Pool, a.Candidates, a.Owner, mempool.Entry{})))
+	in.Peers.Refund(a.From, peerset.CostOfCopy*time.Duration(in.add(a.Pool, a.Candidates, a.Owner, mempool.Entry{Origin: a.Origin})))
 }
 
 // Salvage keeps those checked transactions of the round's block, which is being skipped, that the next could hold.

@@ -3,6 +3,7 @@ package intake
 import (
 	"slices"
 
+	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/verify"
 )
 
@@ -23,5 +24,5 @@ func (in *Pools) Inherit(waiting []verify.Candidate) {
 	sieve := in.OpenSieve()
 	defer sieve.Gate.Close()
 	sieve.Sift(waiting, in.Clients, SenderOf)
-	in.Admit(waiting, nil)
+	in.Admit(waiting, mempool.NotAdopted, nil)
 }

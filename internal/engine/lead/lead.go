@@ -153,7 +153,7 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 	if waiting > 0 {
 		fresh, backlog = l.split(min(l.usable(nearsEnd), l.part))
 		old := l.queue.Backlog.Take(backlog)
-		cut.Entries, l.backlog = append(l.queue.Fresh.Take(fresh), old...), l.backlog+mempool.BytesOf(old)
+		cut.Entries, l.backlog = append(l.queue.Fresh.TakeUrgent(fresh), old...), l.backlog+mempool.BytesOf(old)
 	}
 	bytes := mempool.BytesOf(cut.Entries)
 	l.room, l.bytes = l.room-bytes, l.bytes+bytes

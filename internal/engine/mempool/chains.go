@@ -82,8 +82,9 @@ func (p *Pool) place(e *Entry) {
 	p.places++
 	e.place, e.lane = p.places, e.Owner
 	if before := p.predecessorOf(e); before != nil {
-		e.lane, e.Backlog = before.lane, before.Backlog
+		e.lane = before.lane
 	}
+	p.grade(e)
 	p.ready.entries = append(p.ready.entries, e)
 	p.ready.count(e, +1)
 	p.byClass.count(e, +1)

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"fmt"
+	"math/bits"
 
 	"harbor/chain"
 )
@@ -14,7 +15,7 @@ type Limits struct {
 	// Bytes bounds them all, and Backlog those that have waited long.
 	Bytes, Backlog int
 	// Modest is set when those may have fallen far below what the pool holds. Against an owner who has less than Modest,
-	// only that much of each other owner's queue counts, so that one burst shuts nobody else out.
+	// only about as much of each other owner's queue counts as it has itself, since owners take turns. So a burst shuts nobody else out.
 	Modest int
 	// Blocks are expected to take at least Rate bytes a second, starting at From. A Rate of 0 sets no limit.
 	From chain.Time
@@ -39,19 +40,28 @@ func (l Limits) reaches(e *Entry, ahead int) bool {
 	if e.Backlog {
 		rate = l.Rate / BacklogShare
 	}
-	return l.Rate == 0 || float64(ahead) < rate*e.Guard.Expiry.Since(l.From).Std().Seconds()
+	life := e.Guard.Expiry.Since(l.From)
+	// To turn away what has been accepted would only take its last chance. But anyone can say so from outside.
+	if e.Origin == AdoptedFromOutside {
+		life = max(life, urgentLife)
+	}
+	return l.Rate == 0 || e.Origin == AdoptedFromMember || float64(ahead) < rate*life.Std().Seconds()
 }
 
-// countSurplus adds up what owners hold beyond Limits.Modest.
+// depthOf sorts what an owner holds by powers of two. Only nothing has depth 0.
+func depthOf(held int) int { return bits.Len(uint(held / minWeight)) }
+
+// countSurplus adds up, for each depth, the entries that lie deeper in their owners' queues.
 func (p *Pool) countSurplus() {
-	p.surplus = classes{}
+	p.surplus = nil
 	if p.limits.Modest == 0 {
 		return
 	}
+	p.surplus = make([]classes, depthOf(p.limits.Modest)+1)
 	held := map[Owner]int{}
 	for _, e := range p.ready.entries {
-		if held[e.Owner] >= p.limits.Modest {
-			p.surplus.count(e, +1)
+		for depth := range min(depthOf(held[e.Owner]), len(p.surplus)) {
+			p.surplus[depth].count(e, +1)
 		}
 		held[e.Owner] += weight(e.Tx)
 	}
@@ -62,5 +72,6 @@ func (p *Pool) queueFor(held int) classes {
 	if held >= p.limits.Modest {
 		return p.byClass
 	}
-	return classes{fresh: p.byClass.fresh - p.surplus.fresh, backlog: p.byClass.backlog - p.surplus.backlog}
+	later := p.surplus[depthOf(held)]
+	return classes{fresh: p.byClass.fresh - later.fresh, backlog: p.byClass.backlog - later.backlog}
 }

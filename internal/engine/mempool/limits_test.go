@@ -11,7 +11,7 @@ import (
 func TestAPoolTakesOnlyWhatBlocksReachBeforeItExpires(t *testing.T) {
 	b := newBench(0)
 	size := len(b.entry(1, nil).Raw)
-	b.Allow(Limits{Bytes: testCapacity, From: now, Rate: float64(20 * size)})
+	b.Allow(Limits{Bytes: testCapacity, From: expiry - 1000, Rate: float64(20 * size)})
 	require.Equal(t, 10, b.flood(1, nil))
 	require.ErrorIs(t, b.add(b.entry(2, nil)), ErrOutwaited)
 	require.ErrorIs(t, b.OpenTab().Reserve(Owner{2}, b.entry(2, nil).Tx, false), ErrNoRoom, "its signature would be checked in vain")
@@ -36,4 +36,36 @@ func TestAnEntrysTurnComesHoweverManyOwnersFollowIt(t *testing.T) {
 		require.NotEqual(t, Owner{0}, taken[9].Owner, "the later owners have no turn")
 	}
 	require.Contains(t, taken, last)
+}
+
+func TestABurstFromManySendersLeavesANewcomerRoom(t *testing.T) {
+	const senders, part = 30, 10
+	b := newBench(0)
+	for owner := range byte(senders) {
+		for range 2 * part {
+			require.NoError(t, b.add(b.entry(owner, nil)))
+		}
+	}
+	size := len(b.entry(0, nil).Raw)
+	b.Allow(Limits{Bytes: 12 * part * size, Modest: part * minWeight})
+	require.ErrorIs(t, b.add(b.entry(0, nil)), ErrNoRoom)
+	require.Positive(t, b.flood(senders, nil))
+	require.Less(t, b.ready.byOwner[Owner{senders}], part*minWeight, "its later ones would wait for too many turns")
+}
+
+func TestWhatAMemberHasAcceptedFindsRoomInAFullPool(t *testing.T) {
+	b := newBench(0)
+	size := len(b.entry(0, nil).Raw)
+	b.Allow(Limits{Bytes: 20 * size})
+	fill := func(origin Origin, firstOwner byte) (count int) {
+		for ; ; count++ {
+			e := b.entry(firstOwner+byte(count), nil)
+			if e.Origin = origin; b.add(e) != nil {
+				return count
+			}
+		}
+	}
+	require.Equal(t, 20, fill(NotAdopted, 0))
+	require.Zero(t, fill(AdoptedFromOutside, 50))
+	require.Equal(t, 20, fill(AdoptedFromMember, 100))
 }

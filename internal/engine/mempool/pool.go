@@ -24,6 +24,16 @@ var (
 // forwarded ones against the validator that brought them.
 type Owner = chain.PublicKey
 
+// An Origin says who has promised a client to see a transaction saved.
+type Origin uint8
+
+// A node asks another to adopt a transaction when it cannot reach the leaders itself.
+const (
+	NotAdopted Origin = iota
+	AdoptedFromOutside
+	AdoptedFromMember
+)
+
 // An Entry is a transaction whose signature has been checked.
 type Entry struct {
 	*chain.Tx
@@ -40,6 +50,7 @@ type Entry struct {
 	Pledge ledger.Pledge
 	// Salvaged means that it comes from a block that was skipped, so its owner did not bring it to this node.
 	Salvaged bool
+	Origin   Origin
 	// Settle, unless nil, is told as it leaves the pool whether it was saved.
 	Settle func(saved bool)
 
@@ -47,6 +58,9 @@ type Entry struct {
 	place uint64
 	// lane is whose turn it takes. A whole chain takes its first owner's, which keeps it in order.
 	lane Owner
+	// deadline is the latest expiry of it and its ready predecessors, and isUrgent means that this is near.
+	deadline chain.Time
+	isUrgent bool
 	// parked means that it has entered its pool by way of the parking room.
 	parked, gone, saved bool
 }
@@ -65,7 +79,7 @@ const minWeight = 256
 
 func weight(tx *chain.Tx) int { return max(len(tx.Raw), minWeight) }
 
-// A Pool is a table of transactions by id. One goroutine changes it, and any may call Has and Holds, or use a Tab.
+// A Pool is a table of transactions by id. One goroutine changes it, and any may call Has, Holds and Raw, or use a Tab.
 //
 // An entry is ready once the transaction that it names as After is saved or is ready itself, and ready
 // entries are kept in an order in which a block can run them. An owner may hold no more than is still
@@ -82,9 +96,11 @@ type Pool struct {
 	// limits bound the ready transactions, whose bytes are in byClass.
 	limits  Limits
 	byClass classes
-	// surplus is the part of byClass that lay beyond Limits.Modest at the last block.
-	surplus classes
+	// surplus is the part of byClass that lay beyond each depth at the last block, while Limits.Modest is set.
+	surplus []classes
 	places  uint64
+	// now is the time of the newest block.
+	now     chain.Time
 	waiting map[chain.TxID][]*Entry
 	orphans orphans
 	pledges pledges
@@ -154,6 +170,16 @@ func (p *Pool) Holds(tx *chain.Tx) bool {
 	return held != nil && bytes.Equal(held.Raw, tx.Raw)
 }
 
+// Raw returns all transactions, the ready ones first and in order.
+func (p *Pool) Raw() (raw [][]byte) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	for _, e := range slices.Concat(p.ready.entries, p.Parked()) {
+		raw = append(raw, e.Raw)
+	}
+	return raw
+}
+
 // Allow sets what the pool takes from now on, within its capacity.
 func (p *Pool) Allow(limits Limits) {
 	p.mutex.Lock()
@@ -179,21 +205,26 @@ func (p *Pool) refusal(e *Entry, behind int) error {
 }
 
 // left keeps three quarters of the allowance for fresh entries, whatever a backlog has taken.
-func (p *Pool) left(backlog bool, held int) int {
-	queue := p.queueFor(held)
-	if backlog {
-		return p.limits.Backlog - queue.backlog
+// What members have accepted has an allowance of its own, since new transactions would otherwise win every race for room.
+func (p *Pool) left(origin Origin, backlog bool, held int) int {
+	switch queue := p.queueFor(held); {
+	case backlog:
+		// A backlog that has become urgent counts as fresh, and frees no room by that.
+		return p.limits.Backlog - max(queue.backlog, queue.total()-p.limits.Bytes)
+	case origin == AdoptedFromMember:
+		return p.limits.Bytes - p.byClass.ofMembers
+	default:
+		return max(p.limits.Bytes-queue.total(), p.limits.Bytes/4*3-queue.fresh)
 	}
-	return max(p.limits.Bytes-queue.total(), p.limits.Bytes/4*3-queue.fresh)
 }
 
 func (p *Pool) fits(e *Entry, behind int) bool {
 	held := p.ready.byOwner[e.Owner]
-	left := p.left(e.Backlog, held) - behind
+	left := p.left(e.Origin, e.Backlog, held) - behind
 	return held < ownersShare*left && p.leash.lets(e.Owner, held) && held+weight(e.Tx) <= p.ready.capacity-p.ready.used || held+weight(e.Tx) <= p.floor
 }
 
-// Age makes a backlog of the entries that arrived before an uptime.
+// Age makes a backlog of the entries that arrived before an uptime, unless they are urgent.
 func (p *Pool) Age(before time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -201,7 +232,7 @@ func (p *Pool) Age(before time.Duration) {
 		p.byClass.count(e, -1)
 		if first := p.predecessorOf(e); first != nil {
 			e.Backlog = first.Backlog
-		} else if e.Arrived < before {
+		} else if e.Arrived < before && !e.isUrgent {
 			e.Backlog = true
 		}
 		p.byClass.count(e, +1)
@@ -223,6 +254,7 @@ func (p *Pool) Add(e *Entry, final Ledger) error {
 	if p.byID[e.ID] != nil || final.Saved(e.ID) {
 		return nil
 	}
+	p.now = final.Time
 	isReady, err := p.judge(e, final)
 	switch {
 	case err != nil:
@@ -260,6 +292,7 @@ func (p *Pool) Since(mark uint64) ([]*Entry, uint64) {
 func (p *Pool) Sweep(final Ledger, stands func(*Entry) bool, left func(e *Entry, saved bool)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.now = final.Time
 	p.orphans.forget(final.Time)
 	if len(p.pledges) > 0 {
 		p.pledges = pledges{}
@@ -304,9 +337,8 @@ func (p *Pool) mayBeSaved(e *Entry, final Ledger, stands func(*Entry) bool) bool
 func (p *Pool) keep(e *Entry, final Ledger) {
 	p.pledges.add(e.Purse(), e.Pledge)
 	if e.place != 0 {
-		return
-	}
-	if isReady, _ := p.judge(e, final); isReady {
+		p.regrade(e)
+	} else if isReady, _ := p.judge(e, final); isReady {
 		p.unpark(e)
 	}
 }

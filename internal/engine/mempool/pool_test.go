@@ -14,7 +14,7 @@ import (
 
 const (
 	testCapacity = 1000 * minWeight
-	now, expiry  = chain.Time(1000), chain.Time(2000)
+	now, expiry  = chain.Time(1000), chain.Time(61_000)
 )
 
 // A bench is a pool and the ledger that it follows.

@@ -9,7 +9,11 @@ import (
 )
 
 // classes holds bytes of transactions, the fresh apart from the backlog.
-type classes struct{ fresh, backlog int }
+type classes struct {
+	fresh, backlog int
+	// ofMembers is the part of both that was AdoptedFromMember.
+	ofMembers int
+}
 
 func (c *classes) of(e *Entry) *int {
 	if e.Backlog {
@@ -18,7 +22,12 @@ func (c *classes) of(e *Entry) *int {
 	return &c.fresh
 }
 
-func (c *classes) count(e *Entry, sign int) { *c.of(e) += sign * len(e.Raw) }
+func (c *classes) count(e *Entry, sign int) {
+	*c.of(e) += sign * len(e.Raw)
+	if e.Origin == AdoptedFromMember {
+		c.ofMembers += sign * len(e.Raw)
+	}
+}
 
 func (c *classes) total() int { return c.fresh + c.backlog }
 
@@ -106,7 +115,7 @@ func (q *Line) NextBytes() int {
 	return len(q.entries[0].Raw)
 }
 
-// TakeOldest is Take, but gives the first half of the room to the oldest entries. So however many owners come after
+// TakeOldest is TakeUrgent, but gives the first half of the room to the oldest entries. So however many owners come after
 // an entry, its turn comes.
 func (q *Line) TakeOldest(room int) []*Entry {
 	if q.bytes <= room {
@@ -120,7 +129,7 @@ func (q *Line) TakeOldest(room int) []*Entry {
 	for half := room / 2; room > half && q.NextBytes() <= room; q.entries = q.entries[1:] {
 		oldest, room, q.bytes = append(oldest, q.entries[0]), room-q.NextBytes(), q.bytes-q.NextBytes()
 	}
-	return append(oldest, q.Take(room)...)
+	return append(oldest, q.TakeUrgent(room)...)
 }
 
 // Take removes up to room bytes from the line. The owners take turns in what it returns, since a

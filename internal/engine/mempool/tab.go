@@ -8,6 +8,9 @@ import (
 // A Tab is what one batch will take of a pool, once its signatures have been checked. It tells beforehand
 // which of them the pool would turn away. Any one goroutine may use it.
 type Tab struct {
+	// Origin is that of all its entries.
+	Origin Origin
+
 	pool  *Pool
 	bytes int
 	// byOwner is only kept while the pool's leash is on.
@@ -22,7 +25,7 @@ func (p *Pool) OpenTab() *Tab { return &Tab{pool: p, byOwner: map[Owner]int{}, p
 func (t *Tab) IsFull(backlog bool) bool {
 	t.pool.mutex.RLock()
 	defer t.pool.mutex.RUnlock()
-	return t.pool.isOfClients() && t.pool.left(backlog, 0) <= t.bytes
+	return t.pool.isOfClients() && t.pool.left(t.Origin, backlog, 0) <= t.bytes
 }
 
 // Reserve takes room in an owner's share for a transaction that is ready.
@@ -30,7 +33,7 @@ func (t *Tab) Reserve(owner Owner, tx *chain.Tx, backlog bool) error {
 	p := t.pool
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	if err := p.refusal(&Entry{Tx: tx, Owner: owner, Backlog: backlog}, t.bytes); err != nil {
+	if err := p.refusal(&Entry{Tx: tx, Owner: owner, Backlog: backlog, Origin: t.Origin}, t.bytes); err != nil {
 		return err
 	}
 	if p.leash.isOn() {

@@ -21,6 +21,7 @@ type Arrival struct {
 	Raw   [][]byte
 	// Adopted means that it is no offer for a block of this node.
 	Adopted bool
+	Origin  mempool.Origin
 	// Backlog means that its sender says that it has waited long.
 	Backlog bool
 
@@ -243,6 +244,7 @@ func (in *Intake) takeBatch(share int, appetite Appetite) (batch []*Arrival) {
 
 func (v *Verifier) checkArrivals(batch []*Arrival, sieve Sieve) {
 	for _, a := range batch {
+		sieve.Origin = a.Origin
 		a.Candidates = v.Screen(a.Raw, sieve, a.Pool, a.Owner, a.Backlog)
 		a.Forged = slices.ContainsFunc(a.Candidates, func(c Candidate) bool { return c.Tx == nil })
 	}

@@ -34,12 +34,14 @@ type Sieve struct {
 	Gate *ledger.Gate
 	// Soonest is the time of the first block that they can reach.
 	Soonest chain.Time
+	Origin  mempool.Origin
 }
 
 // Screen parses transactions and sifts them. Each that stands keeps a copy of its bytes, and so not the message that brought it.
 func (v *Verifier) Screen(raw [][]byte, sieve Sieve, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner, backlog bool) []Candidate {
 	v.Work.TxsParsed.Add(uint64(len(raw)))
 	candidates, tab := make([]Candidate, len(raw)), pool.OpenTab()
+	tab.Origin = sieve.Origin
 	for window := range slices.Chunk(candidates, siftedAtOnce) {
 		if !tab.IsFull(backlog) || !v.turnAway(window, raw, sieve, pool) {
 			for i := range window {

@@ -13,23 +13,23 @@ import (
 	"harbor/internal/lab/schedule"
 )
 
-// lapses has one more user hand each honest node two payments a second, and never send one again. It returns how many
-// of those were accepted, and how many of the accepted were not saved.
-// Those that were accepted at a time for which excused holds, counted from the start of the first phase, are left out.
-func lapses(t *testing.T, x Exam, faults string, excused func(at time.Duration) bool) (accepted, lapsed int) {
-	const lifetime = 10 * chain.Second
+// lapses has one more user hand each honest node two payments a second, and never send one again. They have each of some
+// lifetimes in turn. It returns how many were accepted, and how many of the accepted were not saved.
+func lapses(t *testing.T, x Exam, faults string, lifetimes ...chain.Duration) (accepted, lapsed int) {
 	var taken []*order
 	played := must(schedule.Parse(faults))
 	x.beside = func(l *load) {
-		w, c := l.world, l.ledgers[0].chronicle
+		w, c, turn := l.world, l.ledgers[0].chronicle, 0
 		w.every(time.Second/2, func() {
-			for _, n := range c.nodes {
+			turn++
+			for i, n := range c.nodes {
 				if l.stopped || !n.isAwake() {
 					continue
 				}
+				lifetime := lifetimes[(turn+i)%len(lifetimes)]
 				o := w.sign(c, users[0], "", lifetime, w.pay())
 				n.process.takeAtCost([]*order{o}, false, func(answers []engine.Admission) {
-					if answers[0].Err == nil && !excused(w.now-measuringStart) {
+					if answers[0].Err == nil {
 						taken, l.open = append(taken, o), l.open+1
 						w.after(lifetime.Std()+time.Second, func() { l.open-- })
 					}
@@ -66,33 +66,84 @@ func TestAnOverloadedLedgerSavesWhatItsNodesAccept(t *testing.T) {
 			t.Parallel()
 			x := DefaultExam()
 			x.Validators, x.UplinkMbit, x.Scale, x.Cores, x.Rate = c.validators, c.mbit, c.scale, 1, 30
-			var broken []string
 			for x.Seed = 1; x.Seed <= 2; x.Seed++ {
-				accepted, lapsed := lapses(t, x, "phase full 20s\n"+c.faults, func(at time.Duration) bool {
-					// The next test has those that a node accepts before it can have noticed the cut.
-					return c.faults == floodAndCut && at < 10*time.Second
-				})
-				if require.Positive(t, accepted); lapsed > 0 {
-					broken = append(broken, fmt.Sprintf("%d of %d expired with seed %d", lapsed, accepted, x.Seed))
-				}
+				accepted, lapsed := lapses(t, x, "phase full 20s\n"+c.faults, 10*chain.Second)
+				require.Positive(t, accepted)
+				require.Zero(t, lapsed, "of %d, with seed %d", accepted, x.Seed)
 			}
-			if c.faults == floodAndCut {
-				knownbug.Expect(t, "accepted-expires-after-cut", func(t require.TestingT) { require.Empty(t, broken) })
-			}
-			require.Empty(t, broken)
 		})
 	}
 }
 
-func TestAFullLedgerSavesWhatItAcceptedJustBeforeACut(t *testing.T) {
+func onFullLinks() Exam {
 	x := DefaultExam()
 	x.Validators, x.UplinkMbit, x.Scale, x.Cores, x.Rate = 10, 4, 10, 1, 30
+	return x
+}
+
+func TestAFullLedgerSavesWhatItAcceptedJustBeforeACut(t *testing.T) {
 	const faults = "phase full 20s\n" + floodAndCut
-	broken := firstBreach(t, x, faults, func(x Exam) string {
-		if accepted, lapsed := lapses(t, x, faults, func(time.Duration) bool { return false }); lapsed > 0 {
+	require.Empty(t, firstBreach(t, onFullLinks(), faults, func(x Exam) string {
+		if accepted, lapsed := lapses(t, x, faults, 10*chain.Second); lapsed > 0 {
 			return fmt.Sprintf("%d of %d expired", lapsed, accepted)
 		}
 		return ""
-	})
-	knownbug.Expect(t, "accepted-expires-after-cut", func(t require.TestingT) { require.Empty(t, broken) })
+	}))
+}
+
+// A full ledger refuses the shortest lives, so these are the ones that it takes throughout. The cut outlasts them.
+func TestAFullLedgerSavesWhatItAcceptsThroughALongCut(t *testing.T) {
+	const faults = "phase full 40s\nat 0s for 40s burst quill 4000\nat 5s for 35s cut A C"
+	if testing.Short() {
+		t.Skip("each seed takes several seconds")
+	}
+	t.Parallel()
+	x := onFullLinks()
+	x.Scale, x.Schedule = 100, must(schedule.Parse(faults))
+	for x.Seed = 1; x.Seed <= 4; x.Seed++ {
+		accepted, lapsed := lapses(t, x, faults, 15*chain.Second, 20*chain.Second, 30*chain.Second)
+		require.Greater(t, accepted, 100)
+		require.Zero(t, lapsed, "of %d, with seed %d", accepted, x.Seed)
+	}
+}
+
+func TestAQuietLedgerWhoseLinksHaveSlowedSavesWhatItAcceptsOfABurst(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes a few seconds")
+	}
+	t.Parallel()
+	x := DefaultExam()
+	x.Validators, x.Scale, x.Rate, x.Ledgers, x.RoundTripsMs = 7, 1, 1, 1, []int{2, 2, 2}
+	x.Schedule = must(schedule.Parse("phase slow 80s\nat 1s for 79s thin-link all 8"))
+	var taken []*order
+	x.beside = func(l *load) {
+		w, c := l.world, l.ledgers[0].chronicle
+		w.after(measuringStart+10*time.Second-w.now, func() {
+			for _, n := range c.nodes {
+				var burst []*order
+				for range 1100 {
+					burst = append(burst, w.sign(c, users[0], "", 64*chain.Second, w.pay(), filler(2700)))
+				}
+				n.process.takeAtCost(burst, false, func(answers []engine.Admission) {
+					for i, answer := range answers {
+						if answer.Err == nil {
+							taken = append(taken, burst[i])
+						}
+					}
+				})
+			}
+		})
+	}
+	lapsed := 0
+	for x.Seed = 1; x.Seed <= 12 && lapsed == 0; x.Seed++ {
+		taken = nil
+		x.sit(t, x.Schedule)
+		require.NotEmpty(t, taken)
+		for _, o := range taken {
+			if o.ledger.savedAt[o.ID] == 0 {
+				lapsed++
+			}
+		}
+	}
+	knownbug.Expect(t, "stale-uplink-expires-accepted", func(t require.TestingT) { require.Zero(t, lapsed) })
 }

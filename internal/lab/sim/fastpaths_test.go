@@ -74,10 +74,16 @@ func TestFastPathABlockIsCheckedAndRunOnceAndBeforeItsProposal(t *testing.T) {
 	require.Equal(t, len(orders), c.total(func(w *trace.Work) *atomic.Uint64 { return &w.TxsForwarded }))
 }
 
-// backlog gives every node so many transactions, and returns how many that makes.
+// backlog gives every node so many transactions, and returns how many that makes. They come as if accepted
+// before a restart, since a quiet ledger's doors would let so much in only over several blocks.
 func (s script) backlog(c *chronicle, each int) (count int) {
 	for _, n := range c.nodes {
-		require.True(s.t, n.take(s.large(c, each)...))
+		p, orders := n.process, s.large(c, each)
+		batch := p.engine.Recheck(rawOf(orders))
+		p.call(func() { p.admit(orders, batch) })
+		for _, admission := range batch.Admissions {
+			require.Nil(s.t, admission.Err)
+		}
 	}
 	return each * len(c.nodes)
 }

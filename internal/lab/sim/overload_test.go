@@ -61,6 +61,8 @@ func breachOfSeed(t *testing.T, seed uint64) (broken string) {
 
 func TestASuddenLoadOnOneCoreKeepsWaits(t *testing.T) { require.Empty(t, breachOfSeed(t, 105)) }
 
+func TestTheProbeOfARandomExamKeepsWaits(t *testing.T) { require.Empty(t, breachOfSeed(t, 30113)) }
+
 // The load fits a block, but leaves too little of it to drain the queue of a faulty turn. Most seeds show that.
 func TestASuddenLoadBesideFaultyLeadersKeepsWaits(t *testing.T) {
 	x := DefaultExam()

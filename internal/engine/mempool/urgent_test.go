@@ -1,0 +1,41 @@
+package mempool
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+)
+
+func TestAFullBlockTakesWhatExpiresFirstButKeepsChainsInOrder(t *testing.T) {
+	b, q := newBench(minWeight), new(Queue)
+	for owner := range byte(20) {
+		require.NoError(t, b.add(b.entry(owner, nil)))
+	}
+	head := b.entry(20, nil)
+	follower, last := b.expiring(20, head, now.Add(chain.Second)), b.expiring(21, nil, now.Add(2*chain.Second))
+	for _, e := range []*Entry{head, follower, last} {
+		require.NoError(t, b.add(e))
+	}
+	q.Fill(b.Pool)
+	taken := q.Fresh.TakeUrgent(10 * len(head.Raw))
+	require.Contains(t, taken, last)
+	require.NotContains(t, taken, follower)
+	require.Len(t, q.Fresh.TakeUrgent(testCapacity), b.Len()-len(taken))
+}
+
+func TestWhatIsNearItsExpiryIsNoBacklog(t *testing.T) {
+	b := newBench(0)
+	e := b.entry(1, nil)
+	e.Backlog = true
+	require.NoError(t, b.add(e))
+	b.sweep()
+	require.True(t, e.Backlog)
+	b.time = now.Add(40 * chain.Second)
+	b.sweep()
+	b.Age(time.Hour)
+	require.False(t, e.Backlog)
+	require.Equal(t, classes{fresh: len(e.Raw)}, b.byClass)
+}
