@@ -23,5 +23,6 @@ A tester found that this test also passed with three workers and no cap, 15 time
 
 **What remains.** Calls of one query wait for each other: the viewers' slowest took 5.7 s. Sending the child a run of entries for each `Seek` would shorten that, and was not built.
 
-**Still open.** Two slow queries can hold all three workers. A third query then waits behind at most two calls of each other query, however many callers those have.
-A worker for each query would end that, but would let strangers take as many cores from consensus as the application has slow queries. `TestTwoSlowQueriesDoNotHoldUpAThird` is expected to fail.
+**Two slow queries could hold all three workers,** and so could one beside a flood of previews. A worker for each query would have let strangers take as many cores as the application has slow queries.
+There is now one spare worker, for queries that have been quick. A call of over 20 ms keeps its query from that worker for ten times the excess. So a query that is quick only sometimes can hold it for a small part of the time.
+Previews count as one query. `TestTwoSlowQueriesDoNotHoldUpAThird` was expected to fail. It costs up to one more core and child process. A query's first call after a node's start still waits with the slow ones.

@@ -43,6 +43,9 @@ func (q *Queue) Do(ctx context.Context, c *Caller, work func() error) error {
 	return work()
 }
 
+// IsBusy reports whether no worker is idle.
+func (q *Queue) IsBusy() bool { return len(q.running) == cap(q.running) }
+
 // TryGo starts work in the background if a worker is idle, and reports whether one was.
 func (q *Queue) TryGo(work func()) bool {
 	select {

@@ -24,7 +24,7 @@ var (
 )
 
 // maxIdle is as many as a node has workers for queries.
-const maxIdle = 3
+const maxIdle = 4
 
 // A Pool starts processes as calls need them.
 type Pool struct {

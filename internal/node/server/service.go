@@ -70,7 +70,7 @@ func newService(node Node, options Options) *service {
 		node: node, options: options, watchers: newHub(node), proofs: newProver(node), attendance: attendance,
 		workers: newWorkers(maxWorkers), relayWorkers: newWorkers(maxWorkers), loader: newWorkers(1),
 		entry: newWorkers(maxBatches), portioning: newWorkers(1), headerReads: make(chan struct{}, maxHeaderReads),
-		applicationWorkers: newWorkers(maxWorkers + 1), queries: queryprocess.NewPool(options.Log),
+		applicationWorkers: newSharedWorkers(maxWorkers + 1), queries: queryprocess.NewPool(options.Log),
 		marshalerWorkers: newWorkers(maxWorkers), marshalers: queryprocess.NewPool(options.Log),
 	}
 }
