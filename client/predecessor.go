@@ -28,7 +28,11 @@ func (l *Ledger) holderAt(ctx context.Context, t chain.Time) (*Ledger, error) {
 		if lineage, err = l.Lineage(ctx); err != nil || lineage.Predecessor == nil {
 			break
 		}
-		if l = l.client.Open(lineage.Predecessor.Name, lineage.Predecessor.ID, lineage.Predecessor.Slot); l.name == holder.name {
+		if l = l.client.Open(lineage.Predecessor.Name, lineage.Predecessor.ID, lineage.Predecessor.Slot); l.client.options.Node != "" {
+			// That node serves only the ledger that was asked for.
+			l = l.everywhere()
+		}
+		if l.name == holder.name {
 			holder = l
 		}
 	}
