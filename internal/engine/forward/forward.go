@@ -321,6 +321,9 @@ func (f *Forwarder) batchFor(height uint64, to []chain.PublicKey, carrier *peers
 // take moves as many entries to a batch as its leaders may be sent, the fresh first.
 func (f *Forwarder) take(b *batch) []*mempool.Entry {
 	entries := b.fresh.spend(&f.unsent.Fresh)
+	if isShortOfWork := f.allowance.Modest > 0; isShortOfWork {
+		entries = mempool.OldestBetween(entries)
+	}
 	if !f.backlogRests {
 		entries = append(entries, b.backlog.spend(&f.unsent.Backlog)...)
 	}

@@ -58,12 +58,18 @@ func (p *Pool) countSurplus() {
 		return
 	}
 	p.surplus = make([]classes, depthOf(p.limits.Modest)+1)
-	held := map[Owner]int{}
+	held, ahead, isTight := map[Owner]int{}, 0, false
 	for _, e := range p.ready.entries {
+		isTight, ahead = isTight || !p.limits.reaches(e, 2*ahead), ahead+len(e.Raw)
 		for depth := range min(depthOf(held[e.Owner]), len(p.surplus)) {
 			p.surplus[depth].count(e, +1)
 		}
 		held[e.Owner] += weight(e.Tx)
+	}
+	// What has been accepted needs over a quarter of the blocks, so a later sender gets only one in at a time. Half would be
+	// too little slack, since new transactions often reach a leader before those that the last block left out.
+	if isTight {
+		clear(p.surplus[1:])
 	}
 }
 

@@ -69,3 +69,19 @@ func TestWhatAMemberHasAcceptedFindsRoomInAFullPool(t *testing.T) {
 	require.Zero(t, fill(AdoptedFromOutside, 50))
 	require.Equal(t, 20, fill(AdoptedFromMember, 100))
 }
+
+func TestLaterSendersLeaveAnAcceptedBurstWhatItNeeds(t *testing.T) {
+	b, q := newBench(0), new(Queue)
+	burst := b.flood(0, nil)
+	size := len(b.entry(0, nil).Raw)
+	b.Allow(Limits{Bytes: 120 * size, Modest: 10 * minWeight, From: now, Rate: float64(10 * size)})
+	require.Greater(t, burst, 10*60/2, "half of the blocks would save it in time")
+	for owner := range byte(20) {
+		require.Equal(t, 1, b.flood(1+owner, nil))
+	}
+	q.Fill(b.Pool)
+	ordered := OldestBetween(q.Fresh.TakeOldest(testCapacity))
+	require.Len(t, ordered, b.Len())
+	require.Subset(t, ordered[:10], b.readyOnes()[:5])
+	require.NotEqual(t, Owner{0}, ordered[1].Owner)
+}

@@ -132,6 +132,21 @@ func (q *Line) TakeOldest(room int) []*Entry {
 	return append(oldest, q.TakeUrgent(room)...)
 }
 
+// OldestBetween gives every second place among taken entries to the oldest that has had none. So those keep their half of a
+// block that runs out of work before it is full.
+func OldestBetween(taken []*Entry) (ordered []*Entry) {
+	oldest := slices.SortedFunc(slices.Values(taken), func(a, b *Entry) int { return cmp.Compare(a.place, b.place) })
+	orders, isPlaced := [2][]*Entry{oldest, taken}, map[*Entry]bool{}
+	for len(ordered) < len(taken) {
+		order := &orders[len(ordered)%2]
+		for isPlaced[(*order)[0]] {
+			*order = (*order)[1:]
+		}
+		ordered, isPlaced[(*order)[0]] = append(ordered, (*order)[0]), true
+	}
+	return ordered
+}
+
 // Take removes up to room bytes from the line. The owners take turns in what it returns, since a
 // block may also run out of work.
 //
