@@ -42,6 +42,12 @@ func (l *life) abandonBlock() error {
 		}
 	}
 	l.say("block %d is lost, and %s has those before", lost, keeper)
+	// A node that knew the lost block's certificate rightly stops if the ledger goes on before its operator has agreed.
+	// So all are held until then, and no crash has to be excused.
+	nodes := fault.Selection{Validators: l.hostsOf(l.present...), Ledgers: []string{idOf(ledger)}}
+	if err := l.mend((*fault.Devnet).Kill, nodes); err != nil {
+		return err
+	}
 	for _, validator := range l.present {
 		// The command must be able to ask the provider, which one signer more that is down could stall.
 		since := time.Now()
@@ -50,10 +56,13 @@ func (l *life) abandonBlock() error {
 		}); err != nil {
 			return err
 		}
-		// Those that come after a quorum may be refused, since the ledger has gone on.
+		// One whose signer never reached that height is refused, and is not needed.
 		if err := l.abandon(validator, ledger, lost); err != nil {
 			l.say("%s: %v", validator, err)
 		}
+	}
+	if err := l.mend((*fault.Devnet).Revive, nodes); err != nil {
+		return err
 	}
 	if err := l.settle(l.present...); err != nil {
 		return err
