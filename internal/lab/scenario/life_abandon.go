@@ -50,10 +50,7 @@ func (l *life) abandonBlock() error {
 	}
 	for _, validator := range l.present {
 		// The command must be able to ask the provider, which one signer more that is down could stall.
-		since := time.Now()
-		if err := l.await("the provider is at work", patience, func() (bool, error) {
-			return l.atWork(fault.Selection{Validators: l.hostsOf(l.present...), Ledgers: namesOf(l.provider)}, since)
-		}); err != nil {
+		if err := l.awaitProvider(); err != nil {
 			return err
 		}
 		// One whose signer never reached that height is refused, and is not needed.
@@ -68,6 +65,14 @@ func (l *life) abandonBlock() error {
 		return err
 	}
 	return l.reload()
+}
+
+// awaitProvider waits until every host has a block of the provider from after now.
+func (l *life) awaitProvider() error {
+	since := time.Now()
+	return l.await("the provider is at work", patience, func() (bool, error) {
+		return l.atWork(fault.Selection{Validators: l.hostsOf(l.present...), Ledgers: namesOf(l.provider)}, since)
+	})
 }
 
 // awaitMissed returns a height once a validator says that the ledger waits for it. It returns 0 if the ledger goes on
@@ -107,34 +112,39 @@ func (l *life) loseBlock(ledger netview.Ledger, keeper string) (lost uint64, err
 	defer func() {
 		err = cmp.Or(err, l.mend((*fault.Devnet).Revive, all), l.mend((*fault.Devnet).StartRelays, all))
 	}()
-	// The keeper dies just after a block, so that the next is the first that it lacks.
-	var kept []*supervisor.Report
-	var before uint64
-	if err := l.await(keeper+" has a new block", patience, func() (_ bool, err error) {
-		if kept, err = reportsOf(l.stage, ledger, []string{keeper}); err != nil {
-			return false, err
-		}
-		before = cmp.Or(before, kept[0].Height)
-		return kept[0].Height > before, nil
-	}); err != nil {
-		return 0, err
-	}
-	if err := cmp.Or(l.mend((*fault.Devnet).Kill, nodesOf(keeper)), l.mend((*fault.Devnet).StopRelays, all)); err != nil {
-		return 0, err
-	}
 	// Without relays the ledger halts at the end of its lease, and then this try has failed.
-	_ = l.await("the others commit a block", l.plan.Settings.TrustPeriod.Std(), func() (bool, error) {
+	lease := l.plan.Settings.TrustPeriod.Std()
+	if err := l.mend((*fault.Devnet).StopRelays, all); err != nil {
+		return 0, err
+	}
+	// The keeper dies just after a block, so that the next is the first that it lacks.
+	var before, kept uint64
+	_ = l.await(keeper+" has a new block", lease, func() (bool, error) {
+		reports, err := reportsOf(l.stage, ledger, []string{keeper})
+		if err == nil {
+			before, kept = cmp.Or(before, reports[0].Height), reports[0].Height
+		}
+		return kept > before, err
+	})
+	if err := l.mend((*fault.Devnet).Kill, nodesOf(keeper)); err != nil {
+		return 0, err
+	}
+	_ = l.await("the others commit a block", lease, func() (bool, error) {
 		count, height := l.commitsOn(ledger, others)
-		return height > kept[0].Height && count > 2*l.Validators/3, nil
+		return height > kept && count > 2*l.Validators/3, nil
 	})
 	if err := l.mend((*fault.Devnet).Kill, nodesOf(others...)); err != nil {
+		return 0, err
+	}
+	// A packet that was under way must have landed, if it is to show below.
+	if err := l.awaitProvider(); err != nil {
 		return 0, err
 	}
 	count, height := l.commitsOn(ledger, others)
 	record, err := l.net.Record(l.ctx, ledger.Record.ID)
 	hasPassed := func(validator string) bool { return l.recordOf(validator, ledger).Position.Height > height }
-	if err != nil || height != kept[0].Height+1 || count <= 2*l.Validators/3 || record.ReportedHeight >= height || slices.ContainsFunc(others, hasPassed) {
-		l.say("no use: %s has block %d, and %d others have committed block %d", keeper, kept[0].Height, count, height)
+	if err != nil || height != kept+1 || count <= 2*l.Validators/3 || record.ReportedHeight >= height || slices.ContainsFunc(others, hasPassed) {
+		l.say("no use: %s has block %d, and %d others have committed block %d", keeper, kept, count, height)
 		return 0, err
 	}
 	l.result.Faults++
