@@ -81,7 +81,10 @@ func (d *Devnet) RollbackOver(ctx context.Context, s Selection, meanwhile func()
 
 // copyFolder tries again if a file has gone meanwhile. A signer is not frozen with its node, and finishes the write that it has begun.
 func copyFolder(from, to string) error {
-	try := func() error { return errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(from))) }
+	// A node that has never started has no folder.
+	try := func() error {
+		return errors.Join(os.MkdirAll(from, 0o700), os.RemoveAll(to), os.CopyFS(to, os.DirFS(from)))
+	}
 	if err := try(); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
