@@ -13,4 +13,4 @@
 
 **Cost.** Beside a long queue of costly transactions, other senders get about one transaction into each block through that node.
 
-**Test.** `TestLaterSendersLeaveAnAcceptedBurstWhatItNeeds`.
+**Test.** `TestLaterSendersLeaveAnAcceptedBurstWhatItNeeds`. The tester's script passed in one run, and so did that of the newcomer who was shut out.

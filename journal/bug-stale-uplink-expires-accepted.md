@@ -19,4 +19,4 @@ with a floor half as large again, and much of the burst expired. Untried: lettin
 **Cost.** The first block of a burst on a quiet ledger is smaller. With a minute to live, one node of four takes about 13,000 payments at once, and one of 150 about 370. Each block that saves them opens the door further, and clients send the rest again.
 
 **Test.** `TestADoorCountsOnLittleMoreThanBlocksHaveLatelyCarried`. `TestAQuietLedgerWhoseLinksHaveSlowedSavesWhatItAcceptsOfABurst` is expected to fail.
-Two tests of fast paths began with 1.6 MB at each node of a quiet ledger. The same transactions now enter as those from before a restart do, and the tests demand what they did.
+Two tests of fast paths began with 1.6 MB at each node of a quiet ledger. The same transactions now enter as accepted ones do, and the tests demand what they did.

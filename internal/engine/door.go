@@ -65,9 +65,6 @@ func (d *Door) PinHead() (*ledger.Head, *state.Version) { return d.machine.Load(
 // Pending reports whether a client's transaction waits in this node's pool.
 func (d *Door) Pending(id chain.TxID) bool { return d.clients.Has(id) }
 
-// Waiting returns all of those, each after its predecessor.
-func (d *Door) Waiting() [][]byte { return d.clients.Raw() }
-
 // openSieve returns a sieve for what is at this node now. The caller closes its gate.
 func (d *Door) openSieve() verify.Sieve {
 	sieve := verify.Sieve{Gate: d.machine.Load().OpenGate(d.clock.Now())}
@@ -94,7 +91,7 @@ func (d *Door) Check(raw [][]byte, backlog bool) *Batch {
 	return d.check(raw, backlog, mempool.NotAdopted)
 }
 
-// Recheck is Check for what this node accepted before its restart.
+// Recheck is Check for what has been accepted already, and so is not refused for the wait before it.
 func (d *Door) Recheck(raw [][]byte) *Batch { return d.check(raw, false, mempool.AdoptedFromMember) }
 
 func (d *Door) check(raw [][]byte, backlog bool, origin mempool.Origin) *Batch {

@@ -53,11 +53,6 @@ func refuse(code, format string, arguments ...any) *Refusal {
 
 func (r *Refusal) Error() string { return r.Detail }
 
-// MayPass reports whether a later try may succeed.
-func (r *Refusal) MayPass() bool {
-	return r.Code == RefusedTooLate || r.Code == RefusedPoolFull || r.Code == RefusedHalted || r.Code == RefusedCatchingUp
-}
-
 var refusalCodes = []struct {
 	cause error
 	code  string

@@ -79,7 +79,7 @@ const minWeight = 256
 
 func weight(tx *chain.Tx) int { return max(len(tx.Raw), minWeight) }
 
-// A Pool is a table of transactions by id. One goroutine changes it, and any may call Has, Holds and Raw, or use a Tab.
+// A Pool is a table of transactions by id. One goroutine changes it, and any may call Has and Holds, or use a Tab.
 //
 // An entry is ready once the transaction that it names as After is saved or is ready itself, and ready
 // entries are kept in an order in which a block can run them. An owner may hold no more than is still
@@ -168,16 +168,6 @@ func (p *Pool) Holds(tx *chain.Tx) bool {
 	defer p.mutex.RUnlock()
 	held := p.byID[tx.ID]
 	return held != nil && bytes.Equal(held.Raw, tx.Raw)
-}
-
-// Raw returns all transactions, the ready ones first and in order.
-func (p *Pool) Raw() (raw [][]byte) {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	for _, e := range slices.Concat(p.ready.entries, p.Parked()) {
-		raw = append(raw, e.Raw)
-	}
-	return raw
 }
 
 // Allow sets what the pool takes from now on, within its capacity.

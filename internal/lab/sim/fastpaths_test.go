@@ -75,7 +75,7 @@ func TestFastPathABlockIsCheckedAndRunOnceAndBeforeItsProposal(t *testing.T) {
 }
 
 // backlog gives every node so many transactions, and returns how many that makes. They come as if accepted
-// before a restart, since a quiet ledger's doors would let so much in only over several blocks.
+// already, since a quiet ledger's doors would let so much in only over several blocks.
 func (s script) backlog(c *chronicle, each int) (count int) {
 	for _, n := range c.nodes {
 		p, orders := n.process, s.large(c, each)
