@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
+	"harbor/light"
 )
 
 func TestAFollowerReadsARetiredLedgerWhoseValidatorsHaveAllHadNewDisks(t *testing.T) {
@@ -197,10 +197,24 @@ func TestAValidatorThatMovesWithOnlyItsRecordSignsAndClosesAfterAnotherHasFailed
 
 func TestAValidatorGetsANewDiskInAHaltAfterAnotherHasFailedOver(t *testing.T) {
 	c, _ := newHaltedCluster(t)
-	_, recovered := moveAfterFailover(t, c, false)
-	knownbug.Expect(t, "move-after-failover-never-resumes", func(t require.TestingT) {
-		require.True(t, recovered(), "the halted set lacks the new key, so only two of the three other seats answer")
-	})
+	m, recovered := moveAfterFailover(t, c, false)
+	halted := m.Head().NextProviderHeight
+	learn := func(newest *light.Checkpoint) bool {
+		m.LearnHeirs(newest)
+		c.pass(20 * time.Second)
+		return recovered()
+	}
+	require.False(t, learn(c.failoverAt(halted, c.set.Members()[0].Operator)), "a key from before the halted set may be a thief's")
+	require.False(t, learn(c.failoverAt(halted+1, chain.Address{1})), "another operator has only taken the name")
+	require.True(t, learn(c.failoverAt(halted+1, c.set.Members()[0].Operator)))
+	require.True(t, m.Status().Signing)
+}
+
+// failoverAt returns a checkpoint in which the first validator has the key that moveAfterFailover gives it.
+func (c *cluster) failoverAt(providerHeight uint64, operator chain.Address) *light.Checkpoint {
+	members := slices.Clone(c.set.Members())
+	members[0].Key, members[0].Operator = ledgertest.SigningKey("failover").Public(), operator
+	return &light.Checkpoint{Network: c.genesis.Network, ProviderHeight: providerHeight, Set: must(chain.NewSet(members))}
 }
 
 // The two lost records and one faulty validator may have committed a block that nobody else saw. Only a vote can end such a ledger.
@@ -208,6 +222,7 @@ func TestAValidatorThatHasLostItsRecordDoesNotCloseALedgerAfterAnotherHasFailedO
 	c, _ := newHaltedCluster(t)
 	m, _ := moveAfterFailover(t, c, false)
 	c.retired = true
+	m.LearnHeirs(c.failoverAt(m.Head().NextProviderHeight+1, c.set.Members()[0].Operator))
 	c.pass(10 * time.Second)
 	stayer := c.members[2]
 	stayer.CloseLedger()

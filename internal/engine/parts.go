@@ -92,7 +92,7 @@ func (e *Engine) assemble() {
 	})
 	e.closing = &closing.Closer{Seat: e.seat, Blocks: e.blocks, Ask: e.standing.Ask}
 	if c.Checkpoint != nil {
-		e.LearnHeirs(c.Checkpoint.Set)
+		e.LearnHeirs(c.Checkpoint)
 	}
 	e.prover = &prove.Prover{Env: env, Seat: e.seat, Blocks: e.blocks, Salt: c.Nonce, Pin: e.PinHead, Watcher: e.standing}
 

@@ -56,35 +56,49 @@ func TestRebootedValidatorsAbandonABlockThatOneSignerHasPassed(t *testing.T) {
 	require.Contains(t, problem, "validator abandon")
 }
 
-// rollBackFounder returns a block that a peer holds, and the one that a lone validator has in its place once it has
-// been rolled back. That peer dials it after 3 s, or never.
-func rollBackFounder(t *testing.T, isDialled bool) (saved, held chain.Hash) {
-	c := newCluster(t, 1)
-	var snapshot *memdisk.Disk
-	c.restartAll(func() { snapshot = c.members[0].disk.Clone() })
+// rollBackFounders returns a block that a peer holds, and the one that a founder has in its place once all of them have
+// been rolled back. That peer dials after 3 s, or never.
+func rollBackFounders(t *testing.T, founders int, isDialled bool) (saved, held chain.Hash) {
+	c := newCluster(t, founders)
+	var snapshots []*memdisk.Disk
+	c.restartAll(func() {
+		for _, m := range c.members {
+			snapshots = append(snapshots, m.disk.Clone())
+		}
+	})
 	founder, newcomer := c.members[0], c.start()
 	c.link(founder, newcomer)
 	c.reach(8)
 	last := newcomer.Head()
 	c.unlink(founder, newcomer)
 
-	c.members, founder.disk = c.members[:1], snapshot
+	c.members = c.members[:founders]
+	for i, m := range c.members {
+		m.disk = snapshots[i]
+	}
 	c.rebootAll(func() {})
 	founder, c.members = c.members[0], append(c.members, newcomer)
 	c.pass(3 * time.Second)
 	if isDialled {
-		c.link(founder, newcomer)
+		for _, m := range c.members[:founders] {
+			c.link(m, newcomer)
+		}
 	}
 	c.until(func() bool { return founder.Head().Height >= last.Height })
 	return last.Hash, must(founder.Blocks().Header(last.Height)).Header.Hash()
 }
 
 func TestARolledBackFounderWaitsToBeDialled(t *testing.T) {
-	saved, held := rollBackFounder(t, true)
+	saved, held := rollBackFounders(t, 1, true)
+	require.Equal(t, saved, held)
+}
+
+func TestFoundersThatAreAllRolledBackWaitToBeDialled(t *testing.T) {
+	saved, held := rollBackFounders(t, 2, true)
 	require.Equal(t, saved, held)
 }
 
 func TestARolledBackFounderThatNobodyCanReachDoesNotFork(t *testing.T) {
-	saved, held := rollBackFounder(t, false)
+	saved, held := rollBackFounders(t, 1, false)
 	knownbug.Expect(t, "founders-snapshot-forks", func(t require.TestingT) { require.Equal(t, saved, held) })
 }

@@ -57,7 +57,9 @@ func (n *Node) recallEnding() (duty func()) {
 	return func() {
 		// No ledger ends while its lease holds.
 		if chain.TimeOf(time.Now()) > n.newest.Load().LeaseEnd {
-			n.learnEnd()
+			if n.learnEnd(); !n.isRetired() {
+				n.learnHeirs()
+			}
 		}
 		if r := n.retirement.Load(); r == nil || r.Ended {
 			return
@@ -73,14 +75,14 @@ func (n *Node) recallEnding() (duty func()) {
 	}
 }
 
-// learnHeirs tells a retired ledger of later rotations, which no update will bring it.
+// learnHeirs tells a halted or retired ledger of later rotations, which no update brings it.
 func (n *Node) learnHeirs() {
 	if n.config.Renewed == nil || n.config.Checkpoint == nil {
 		return
 	}
 	// It reads a file, which is not done under the engine's lock.
 	if newest, _ := n.config.Renewed(); newest != nil && newest.Network == n.config.Checkpoint.Network && newest.ProviderHeight > n.config.Checkpoint.ProviderHeight {
-		n.with(func(e *engine.Engine) { e.LearnHeirs(newest.Set) })
+		n.with(func(e *engine.Engine) { e.LearnHeirs(newest) })
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 // A disk that was rolled back whole looks sound, but its machine has booted since. So an empty file beside the record
 // names the last boot in which that was known to be the newest. After any other boot the signer is unsure (S7).
+// A record that may have been copied gets the mark of an unknown boot.
 const (
 	bootPrefix  = "boot-"
 	unknownBoot = "unknown"
@@ -25,6 +26,9 @@ func isOfAnotherBoot(boot string) func(name string) bool {
 
 // IsUnsure reports whether S7 applies to the record in a folder, which a signer may have open.
 func IsUnsure(folder, boot string) bool {
+	if found, _, err := peek(folder); err == nil && found.isUnsure {
+		return true
+	}
 	entries, _ := os.ReadDir(folder) // Without a folder the record is lost, which is more than unsure.
 	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return isOfAnotherBoot(boot)(entry.Name()) })
 }
@@ -59,7 +63,7 @@ func (s *Signer) checkBoot(found *state) error {
 	if err != nil {
 		return err
 	}
-	if found.isUnsure = slices.ContainsFunc(names, isOfAnotherBoot(s.config.Boot)); !found.isUnsure {
+	if found.isUnsure = found.isUnsure || slices.ContainsFunc(names, isOfAnotherBoot(s.config.Boot)); !found.isUnsure {
 		s.noteSure()
 	} else if !found.Lost {
 		_ = markBoot(s.config.Disk, waitingBoot) // Otherwise the older mark stays.

@@ -36,14 +36,13 @@ func MayNeed(folder string, key chain.PublicKey) bool {
 }
 
 func peek(folder string) (*state, record, error) {
-	// A label that was read after the record could be of a later write.
-	label := disk.PeekLabel(folder)
+	_, unmarked := os.Stat(filepath.Join(folder, waitingMark))
+	kept := traces{disk.PeekLabel(folder), disk.PeekMemo(folder), unmarked == nil}
 	file, err := disk.Peek(filepath.Join(folder, recordName))
 	if err != nil {
 		return nil, record{}, err
 	}
-	_, unmarked := os.Stat(filepath.Join(folder, waitingMark))
-	found, last, err := readRecord(file, label, unmarked == nil)
+	found, last, err := readRecord(file, kept)
 	return found, last, errors.Join(err, file.Close())
 }
 

@@ -30,27 +30,59 @@ func (o origin) allowsWriteAt(now time.Time) bool {
 }
 
 func (r *record) isCopy(stamp disk.Stamp) bool {
-	changed := chain.TimeOf(stamp.Changed)
-	switch o := r.Origin; {
-	case stamp.Identity != o.File:
+	o := r.Origin
+	return stamp.Identity != o.File || (!o.AtRest || o.File.Born == 0) && r.hasChanged(stamp)
+}
+
+// hasChanged reports whether anything but the signer has changed the record's file, or its owner, mode or links.
+func (r *record) hasChanged(stamp disk.Stamp) bool {
+	changed, written := chain.TimeOf(stamp.Changed), r.Origin.Written
+	// A write sets both times, where cp -a sets one back. Only the rename after record 0 also parts them.
+	return changed > written.Add(writeWindow) || r.Number > 0 && changed > written && stamp.Changed.Sub(stamp.Modified) > time.Millisecond
+}
+
+// mayHaveBeenCopied is all that the original of a moved home has to go by. A backup looks the same, so it brings only S7.
+func (r *record) mayHaveBeenCopied(stamp disk.Stamp) bool {
+	if stamp.Read.After(stamp.Modified) {
 		return true
-	case o.AtRest && o.File.Born != 0:
-		return false
-	case changed > o.Written.Add(writeWindow):
-		return true
-	default:
-		// A write sets both times, where cp -a sets one back. Only the rename after record 0 also parts them.
-		return r.Number > 0 && changed > o.Written && stamp.Changed.Sub(stamp.Modified) > time.Millisecond
 	}
+	if r.Origin.AtRest { // Nothing has checked its time against the disk's clock.
+		return stamp.Changed.Sub(stamp.Modified) > writeWindow.Std()
+	}
+	return r.hasChanged(stamp)
+}
+
+// traces are what is kept apart from a record, to judge it by. They are read first, or they could be of a later write.
+type traces struct {
+	label, memo []byte
+	// wasUnsure means that a signer has started on the record under S7.
+	wasUnsure bool
+}
+
+// mayBeOld is S6.
+func (r *record) mayBeOld(stamp disk.Stamp, t traces) bool {
+	newest, err := codec.Decode[flushed](t.memo)
+	switch {
+	case err != nil:
+	case newest == r.asFlushed() && stamp.Identity == r.Origin.File:
+		// No restore can put a memo back, so whatever has changed the file has left the newest record in it.
+		return false
+	case newest.File != r.Origin.File && newest.Written > r.Origin.Written:
+		return true
+	}
+	return r.isCopy(stamp) || r.isBehind(t.label) || r.isBehind(t.memo)
 }
 
 // flushed names the newest write in place, in the folder's label. That is set after the flush and before anything is
 // signed. So no power cut leaves a record behind the label, while a plain cp of an older one does, even within writeWindow.
+// The folder's memo names every write in the same way, and also outlasts a rollback of the file system.
 type flushed struct {
 	File    disk.Identity
 	Number  uint64
 	Written chain.Time
 }
+
+func (r *record) asFlushed() flushed { return flushed{r.Origin.File, r.Number, r.Origin.Written} }
 
 func (r *record) isBehind(label []byte) bool {
 	newest, err := codec.Decode[flushed](label)

@@ -71,17 +71,25 @@ func openRecord(folder disk.FS, now func() time.Time, isNew bool) (*recordFile, 
 	}
 	file, err := folder.Open(recordName)
 	if err == nil {
-		found, f.last, err = readRecord(file, disk.LabelOf(folder), slices.Contains(names, waitingMark))
+		found, f.last, err = readRecord(file, traces{disk.LabelOf(folder), disk.MemoOf(folder), slices.Contains(names, waitingMark)})
 		f.domain = f.last.Domain
 		err = errors.Join(err, file.Close())
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("reading the signer's record: %w", err)
 	}
+	if found.isUnsure && !slices.Contains(names, waitingMark) {
+		_ = Doubt(folder) // The next write takes away the signs. On a full disk the doubt lasts only for this start.
+	}
 	return f, found, nil
 }
 
-func readRecord(file disk.File, label []byte, wasUnsure bool) (found *state, _ record, _ error) {
+func readRecord(file disk.File, t traces) (found *state, _ record, _ error) {
+	// This comes first, since reading the file changes it.
+	stamp, err := disk.StampOf(file)
+	if err != nil {
+		return nil, record{}, err
+	}
 	var newest *record
 	for _, at := range recordPlaces {
 		copies, err := at.read(file)
@@ -102,17 +110,14 @@ func readRecord(file disk.File, label []byte, wasUnsure bool) (found *state, _ r
 		found.Lost = true
 		return found, record{}, nil
 	}
-	stamp, err := disk.StampOf(file)
-	if err != nil {
-		return nil, record{}, err
-	}
 	// Each start judges its own keys.
 	found.Status, found.keys.Known = newest.Status, newest.Keys.Known
 	found.Lost = found.Lost && !newest.Keys.Brought
-	if newest.isCopy(stamp) || newest.isBehind(label) { // S6
+	if newest.mayBeOld(stamp, t) {
 		// An operator's word on this copying says nothing of a doubt that the original was already under.
-		found.Lost, found.Copied = true, !found.Lost && !wasUnsure
+		found.Lost, found.Copied = true, !found.Lost && !t.wasUnsure
 	}
+	found.isUnsure = !found.Lost && newest.mayHaveBeenCopied(stamp)
 	found.trust = readTrust(file)
 	return found, *newest, nil
 }
@@ -195,7 +200,9 @@ func (f *recordFile) overwrite(s *state) error {
 	if err := f.flushLast(); err != nil {
 		return err
 	}
-	f.lacksLabel = !disk.SetLabel(f.fs, codec.Encode(&flushed{f.last.Origin.File, f.last.Number, f.last.Origin.Written}))
+	newest := codec.Encode(new(f.last.asFlushed()))
+	disk.SetMemo(f.fs, newest)
+	f.lacksLabel = !disk.SetLabel(f.fs, newest)
 	return f.checkOrigin()
 }
 
@@ -258,6 +265,7 @@ func (f *recordFile) replace(s *state, from origin) (err error) {
 	if err := f.fs.Rename(draftName, recordName); err != nil {
 		return err
 	}
+	disk.SetMemo(f.fs, codec.Encode(new(f.last.asFlushed())))
 	return f.checkOrigin()
 }
 

@@ -78,6 +78,7 @@ func (r *Recovery) Settle(h *height.Height, doubted bool) (mustTell bool) {
 			r.Seat.MaySign(h)
 		}
 		if !h.Behind {
+			r.answerForLostKeys(h)
 			r.Seat.Restart.Settles(h.Round.Position, h.Set)
 		}
 	}

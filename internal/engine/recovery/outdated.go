@@ -22,6 +22,8 @@ func (r *Recovery) FindsOutdated(h *height.Height) bool {
 		r.Log.Warn("a block holds a vote of this validator that its record lacks, so this home is not the one that signed last; "+
 			"it signs only once the other validators have answered", "height", vote.Height)
 	}
+	// Whoever cast that vote may still run, and may have started after the last call.
+	r.rollCall.twin.carriers = nil
 	r.Seat.Restart.LoseData()
 	r.Seat.Pen.Outdate(vote, h.Set)
 	for _, p := range r.Peers.All() {

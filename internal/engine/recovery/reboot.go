@@ -13,10 +13,10 @@ func (r *Recovery) rulesOutRollback(h *height.Height) bool {
 	return r.Seat.EndedBy(h.Parent.Height) || r.Seat.Signed().Closed != nil || r.Seat.Restart.IsWitnessed(r.levelHeight(h), h.Set) && !r.awaitsNewcomers(h)
 }
 
-// awaitsNewcomers holds back a validator that seems to be the only one. Any who joined after its disk's time are unknown
-// to it, but redial it within seconds. Their first block then holds a vote that puts it under R9.
+// awaitsNewcomers holds back a validator for whom only others in the same doubt vouch, or who seems to be the only one. Any who joined
+// after their disks' time are unknown to it, but redial it within seconds. Their first block then holds a vote that puts it under R9.
 func (r *Recovery) awaitsNewcomers(h *height.Height) bool {
-	return h.Self >= 0 && len(h.Set.Members()) == 1 && !r.hasAwaitedNewcomers
+	return h.Self >= 0 && !r.hasAwaitedNewcomers && !r.Seat.Restart.IsVouchedFor(r.levelHeight(h), h.Set)
 }
 
 // EndsWaitForNewcomers reports, once, that they have had their time. Settle must follow.
@@ -50,6 +50,6 @@ func (r *Recovery) rebootProblem(h *height.Height) string {
 	if len(awaited) == 0 || r.Seat.EndedBy(h.Parent.Height) || !r.Seat.TakesPart(h) && !r.Seat.Retired() {
 		return ""
 	}
-	return "most validators' machines have restarted, and cannot tell that from a rolled-back disk, so this one waits for those who may hold later blocks (" +
-		strings.Join(awaited, ", ") + "); if this disk was not rolled back, `harbor validator moved` ends the wait"
+	return "most validators' machines have restarted, or their stopped homes have been copied, so their disks may not be the newest; this one waits for those who may hold later blocks (" +
+		strings.Join(awaited, ", ") + "); if this disk was not rolled back, and no copy of it has run, `harbor validator moved` ends the wait"
 }

@@ -24,6 +24,7 @@ import (
 	"harbor/internal/engine/seat"
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
+	"harbor/light"
 )
 
 // A Recovery is one node's way back to signing.
@@ -32,6 +33,8 @@ type Recovery struct {
 	Seat *seat.Seat
 	// Nonce is drawn at random for each start.
 	Nonce chain.Hash
+	// Checkpoint is the newest that the node knows of, or nil.
+	Checkpoint *light.Checkpoint
 
 	startTime   chain.Time
 	startUptime time.Duration
@@ -88,6 +91,7 @@ func (r *Recovery) OnReply(p *peerset.Peer, status *wire.Status) {
 
 // OnUnlinked forgets the answers of a stranger's keys that no other link holds, since anyone can draw keys.
 func (r *Recovery) OnUnlinked(h *height.Height, p *peerset.Peer, unheld []chain.PublicKey) {
+	r.rollCall.twin.dropCarrier(p)
 	isStranger := p.Seat < 0 && (h.Parent.Signers == nil || p.SeatIn(h.Parent.Signers) < 0)
 	for _, key := range unheld {
 		if isStranger && !slices.Contains(r.Seat.Keys, key) {

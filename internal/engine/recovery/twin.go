@@ -42,6 +42,11 @@ func (r *Recovery) callTwin(h *height.Height, now time.Duration) {
 	}
 }
 
+// dropCarrier has another asked in place of one whose link has gone. After a cut, a twin may have started meanwhile.
+func (c *twinCall) dropCarrier(gone *peerset.Peer) {
+	c.carriers = slices.DeleteFunc(c.carriers, func(p *peerset.Peer) bool { return p == gone })
+}
+
 func (r *Recovery) hasSignedSinceStart(h *height.Height) bool {
 	if h.ParentCommit == nil || h.Parent.Time <= r.startTime {
 		return false

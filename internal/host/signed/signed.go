@@ -98,7 +98,12 @@ func Begin(h home.Home, id chain.LedgerID, key chain.PublicKey) error {
 
 // IsCopy reports whether ConfirmMove would change anything.
 func (l Ledger) IsCopy() bool {
-	return Inspect(l.Home, l.Genesis.Ledger).Copied || l.isOlderCopy() || signer.IsUnsure(Folder(l.Home, l.Genesis.Ledger), presentBoot())
+	return l.IsNoOriginal() || signer.IsUnsure(Folder(l.Home, l.Genesis.Ledger), presentBoot())
+}
+
+// IsNoOriginal is IsCopy without the doubts that a reboot or a backup leaves.
+func (l Ledger) IsNoOriginal() bool {
+	return Inspect(l.Home, l.Genesis.Ledger).Copied || l.isOlderCopy()
 }
 
 // ConfirmMove is the function of that name, for a home that an older release may have run last.

@@ -139,6 +139,30 @@ func TestABackupThatIsStartedBesideAValidatorAtWorkSignsNothing(t *testing.T) {
 	require.Empty(t, original.process.engine.Status().Problem)
 }
 
+func TestAHostThatWasCutOffWhileABackupStartedSignsNothingBesideIt(t *testing.T) {
+	t.Parallel()
+	p := calmPlan(5, 0)
+	p.standbys = true
+	s := newScript(t, p)
+	s.awaitPrimaries()
+	r := s.validators[0].nodes[0].remote
+	r.standby.kill()
+	s.grow(s.provider(), 5)
+	mend := s.isolate(r.primary)
+	s.pass(5 * time.Second)
+	restored := s.addNode("restored", r.primary.validator, r.primary.ledger)
+	restored.mayStop, r.primary.mayStop = true, true
+	restored.replaceDisk(memdisk.New())
+	s.mesh.cuts.add(func(from, to *node) bool { return from.validator == to.validator })
+	restored.start()
+	s.await("the backup signs", func() bool { return restored.process.engine.Status().Signing })
+	s.grow(s.provider(), 3)
+	mend()
+	s.grow(s.provider(), 30)
+	require.Contains(t, r.primary.process.engine.Status().Problem, "it has answered through another validator")
+	require.Empty(t, restored.process.engine.Status().Problem)
+}
+
 func TestANodeSignsNoAnswerThatCouldPassForItsTwins(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, calmPlan(4, 0))

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -22,6 +23,8 @@ type Dir struct {
 	path string
 	lock *flock.Flock
 	busy busyCalls
+	// memoPath is worked out once, and only for a folder that keeps a memo.
+	memoPath func() string
 }
 
 // OpenDir opens a folder, and makes it if it is absent.
@@ -41,7 +44,7 @@ func OpenDir(path string) (*Dir, error) {
 	if err := SyncDir(path); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	return &Dir{path: path, lock: lock}, nil
+	return &Dir{path: path, lock: lock, memoPath: sync.OnceValue(func() string { return memoPath(path) })}, nil
 }
 
 // MakeDir is os.MkdirAll, but durable: flushed files are of no use in a folder that a crash undoes.
