@@ -15,12 +15,30 @@ type company struct {
 	// heardAt is when one of them last spoke, or 0, and quiet counts the beats since.
 	heardAt time.Duration
 	quiet   int
+	// repliedAt is when one of them last answered a question.
+	repliedAt time.Duration
 }
 
 const (
 	asksAfterBeats   = 2
 	lonelyAfterBeats = 5
 )
+
+// OnReply takes a status that is no question.
+func (w *Watcher) OnReply(p *peerset.Peer) {
+	if p.Seat >= 0 && p.Seat != w.Peers.Self() {
+		w.company.repliedAt = w.Uptime()
+	}
+}
+
+// hasNewCompany takes the validator that spoke last. Any message will do while blocks show that this host's votes arrive.
+// Otherwise it may hear and not be heard, so only an answer counts.
+func (w *Watcher) hasNewCompany(h *height.Height, last *peerset.Peer) bool {
+	if h.Self >= 0 && (h.IsAbsent(h.Self) || w.Uptime() > h.Due+w.Pace.Patience()) {
+		return w.company.repliedAt > w.company.heardAt
+	}
+	return last.HeardAt > w.company.heardAt
+}
 
 // SeekCompany is called at each beat of a host whose shared signer holds some keys. It reports whether no other validator
 // speaks to this host. A link shows nothing, since one that is cut stays open for seconds. Nor does silence on a ledger
@@ -42,8 +60,8 @@ func (w *Watcher) SeekCompany(h *height.Height, own []chain.PublicKey) (isLonely
 	c := &w.company
 	switch c.quiet++; {
 	case last == nil:
-	case last.HeardAt > c.heardAt:
-		*c = company{heardAt: last.HeardAt}
+	case w.hasNewCompany(h, last):
+		c.heardAt, c.quiet = last.HeardAt, 0
 	case c.quiet == asksAfterBeats:
 		w.Ask(h, peerset.To(last))
 	case c.quiet > asksAfterBeats && (c.quiet < lonelyAfterBeats || c.quiet%lonelyAfterBeats == 0):

@@ -139,6 +139,23 @@ func TestABackupThatIsStartedBesideAValidatorAtWorkSignsNothing(t *testing.T) {
 	require.Empty(t, original.process.engine.Status().Problem)
 }
 
+func TestAStandbyTakesOverFromAPrimaryThatHearsAndIsNotHeard(t *testing.T) {
+	t.Parallel()
+	for _, isNeeded := range []bool{false, true} {
+		s := newStandbyScript(t, 1)
+		r, other := s.validators[0].nodes[0].remote, s.validators[1].nodes[0].remote
+		if isNeeded {
+			other.primary.kill()
+			other.standby.kill()
+		}
+		s.grow(s.provider(), 3)
+		began := s.now
+		s.mesh.sieves.add(func(from, _ *node, _ *wire.Message) bool { return from == r.primary })
+		s.await("the standby votes", func() bool { return r.standby.votedAt > began })
+		require.Less(t, s.now-began, takeoverWithin)
+	}
+}
+
 func TestAHostThatWasCutOffWhileABackupStartedSignsNothingBesideIt(t *testing.T) {
 	t.Parallel()
 	p := calmPlan(5, 0)

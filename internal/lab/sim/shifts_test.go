@@ -300,7 +300,7 @@ func TestPlantedBadShiftsAreCaught(t *testing.T) {
 		{"no H3", "internal/signer/shift/shift.go", "_, err := s.Do(nil)", "var err error"},
 		{"blocks from the standby count as health", "internal/engine/shift.go", "e.standing.SeekCompany(e.height, own)", "false"},
 		{"a link to its standby puts a primary in touch", "internal/engine/shift.go", "SeekCompany(e.height, own)", "SeekCompany(e.height, nil)"},
-		{"an open link counts as company", "internal/engine/standing/company.go", "last.HeardAt > c.heardAt", "true"},
+		{"an open link counts as company", "internal/engine/standing/company.go", "w.hasNewCompany(h, last)", "true"},
 		{"transactions end with a shift", "internal/engine/intake/legacy.go", "len(waiting) == 0", "true"},
 	}
 	for _, b := range bugs {
