@@ -10,6 +10,9 @@ Found by an independent tester (a model).
 
 **What is left.** Such a signer cannot vote for the replacement, since it no longer knows what it signed at that height. If a third of the power has passed the block, only `--forget` remains. [Keeping blocks beside the record](abandoning-a-block.md#options) would avoid that, at the price of writing each twice.
 
+No rule can do better once the block is gone. A signer that has passed a height may have committed the lost block there, and a client may hold its certificate. A vote for another block could then be evidence against it, and is a fork in any case.
+So it takes an operator's word, and `--forget` is that word. Blocks beside the record would only change which disks must be lost.
+
 **Test.** `TestASignerThatHasPassedAnAbandonedBlockFollowsItsReplacement`.
 
 **Cost.** None.

@@ -18,4 +18,4 @@ That is a limit: [such a validator must not close](the-provider-records-the-end.
 **What changed.** The manual's move now copies `data/` if any ledger is halted, or has ended and has no successor, and it gives the real rule. The status names the loss, before the retirement and after it.
 The tester's script, which leaves `data/` behind, still shows the ledger unclosed. It passes with `data/` copied. The README lists this as a known issue.
 
-**Tests.** `TestTheStatusNamesALossThatKeepsANodeFromClosingItsLedger` fails without the change to the status. `TestAValidatorWithANewDiskClosesAnEndedLedgerAfterAnotherHasFailedOver` is expected to fail.
+**Tests.** `TestTheStatusNamesALossThatKeepsANodeFromClosingItsLedger` fails without the change to the status. `TestAValidatorThatHasLostItsRecordDoesNotCloseALedgerAfterAnotherHasFailedOver` holds the rule. A ledger that is only halted [now counts the new key](bug-move-after-failover-never-resumes.md).

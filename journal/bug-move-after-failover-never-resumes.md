@@ -1,22 +1,18 @@
-# A halted consumer does not resume once one validator has failed over and another has a new disk
+# A halted consumer did not resume once one validator has failed over and another has a new disk
 
-**Narrowed** by [the standby](shifts.md), which fails over with the same key. It now takes a signing key that is lost for good.
+Found by an independent tester (a model), who was testing halts and the operator's tools.
 
-**Narrowed** by [the signer](signer.md#the-known-bugs). Losing `data/` no longer causes it. It remains for a validator that loses its signer's record too.
-
-Found by an independent tester (a model), who was testing halts and the operator's tools. It is still open.
-
-**How it shows.** During an outage of all relays, one of four validators fails over, and the consumer halts without its new key. Another then moves without `data/`. With the relays back, no block comes in 60 s.
+**How it showed.** During an outage of all relays, one of four validators fails over, and the consumer halts without its new key. Another then moves without `data/`. With the relays back, no block comes in 60 s.
 The mover's status names the loss, who has not answered, and its marker. Deleting the marker resumed the ledger in 8 s, at the risk that the status names.
 
 **Cause.** Under R4 and R7 the mover needs an answer from all three other seats, by the keys of the halted set. The new key reaches that set only in a block, which needs the mover's vote.
 
-**Why the rule stays.** No code was tried. The only other answer to be had is that of the failover's new host, which knows nothing of its seat's votes, and [counting it is unsafe](bug-move-after-failover-never-closes.md) for an ended ledger.
-A halted one is no different: a block may be final at its open height, signed by the mover, the dead host and a lying validator. If the new host could vouch, the mover, the liar and the fourth would make a quorum for another block.
+**Fix.** On a halted ledger, the holder of a seat's new key now answers for that seat, as a validator that has lost its record. The proof of whose key it is comes from the host's checkpoint, which must be newer than the halted set and name the same operator.
+It does not count if the old key is linked or has vouched, if the node has only rebooted, or on a retired ledger, which a vote can end. A host renews its checkpoint as it starts and at least every ten minutes, so the halt can last that much longer.
 
-**That is no proof that it cannot be mended.** R5 and R7 already let two validators of four get over a loss together, on the word of the other two, and one liar can fork that too.
-So the new key could answer for its seat as one that has lost its record, at no more risk. It would need the provider's proven word on whose key that is, and care for an old key that is still in use. This has not been tried.
+**The risk.** Such an answer never counts among the intact third of R5, so this forks nothing while nobody lies. But the lost key now counts toward the faulty third, as a lost record always has:
+with [enough lost keys, lost records and liars together](bug-move-after-failover-never-closes.md), a final block can be hidden. The only other way out was `validator moved --forget`, which asks nobody at all.
 
-**What avoids it.** The manual's move copies `data/` if any ledger is halted, and the tester's script passes with `data/` copied. That does not help a disk that dies.
+**What has no fix.** If the lost key's own vote is needed, [the ledger stays stopped](bug-gap-lost-signing-key-stops-ledger.md).
 
-**Test.** `TestAValidatorGetsANewDiskInAHaltAfterAnotherHasFailedOver` is expected to fail.
+**Test.** `TestAValidatorGetsANewDiskInAHaltAfterAnotherHasFailedOver`, which was expected to fail. It now gives the node that checkpoint, after two that must not count.

@@ -1,12 +1,13 @@
-# A host that hears its peers but is not heard keeps its shift for over 10 s
+# A host that heard its peers but was not heard kept its shift for over 10 s
 
-**Found by.** An independent tester (a model), whose report this is.
+Found by an independent tester (a model).
 
-**Kind:** availability; minor, and near cause 2 of the known ones. **Promises:** The manual (5 s), the manual (about a second).
+**How it showed.** A first host's packets to its peers were lost, but for bare acknowledgements. It still reached its signer. The standby first signed after 11 s and 13 s, where the manual promises 5.
 
-**Trigger:** the first host's packets to peers are lost, but for bare acknowledgements. It still reaches its signer.
-**Got:** the standby first signed after 11 s and 13 s (2 of 2). Nobody was punished. `--control` (cut both ways) takes 2 s.
+**Cause.** `Watcher.SeekCompany` counted any message as company.
 
-**Cause (read):** `Watcher.SeekCompany` counts any message heard as company, not only an answer. **Fix:** the planned *reach* must count only answers to this host's own questions.
+**Fix.** While the newest block lists the validator as absent, or the next is overdue, only an answer to a question counts. Counting only answers at all times would be a second or two quicker, but every healthy host would then ask twice a second for ever.
 
-**Open.** `bugs/run mute-host-keeps-shift` shows it, and is expected to fail. No fix has been tried.
+**Test.** `TestAStandbyTakesOverFromAPrimaryThatHearsAndIsNotHeard`, with and without a ledger that needs that vote. Without the fix the standby never votes, since a simulated link that only loses messages does not time out.
+
+**Cost.** A host with a remote signer asks one peer about twice a second while it is absent, or its ledger is stalled.

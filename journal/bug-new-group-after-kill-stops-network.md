@@ -2,13 +2,15 @@
 
 **Found by.** An independent tester (a model).
 
-**Still open.** `TestANewGroupAfterAKillMakesNoCopy` is expected to fail.
+**Partly fixed.** The signer's [memo in the machine's memory](originals-and-rollbacks.md) now proves that the record is the newest. Such validators come under rule R10, and need no operator if all return.
+
+**Still open** where the memo is gone too: after a power cut, or in a new pod of Kubernetes. `TestANewGroupAfterAKillMakesNoCopy` checks the first case, and is expected to fail on the second.
 
 **How it showed.** Four validators were killed, their homes were given `chgrp -R`, as Kubernetes does at each mount, and they were started. None signed until `validator moved`. Nothing is lost.
 
 **Cause.** The record's file then has its own identity and a later time of change, [just as after a restore in place](signer-knows-a-copy.md#a-change-of-owner-after-a-crash). To excuse one is to let the other fork a ledger. A cure needs something that each vote changes, and that no restore can put back.
 
-**Options.** These were weighed by reasoning. None was built.
+**Other options.** These were weighed by reasoning. None was built.
 
 | Option | Why not |
 | --- | --- |

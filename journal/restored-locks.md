@@ -28,7 +28,7 @@ R8 holds back only the prepare. Folding it into R1's verdict would have been sho
 
 A status already had its sender's lock round, in 0.3.0 too, and a peer already sent its certificate to one that lacked it. So over a direct link the node only asks again.
 An `Answer` that goes round a cut has no lock, and its bytes are fixed. One new message, `Lock`, follows it. Without that, a wiped validator with one link never prepared, and a height that needed it did not end in ten simulated minutes.
-Release 0.3 neither sends nor carries it, so among such peers that height waits for the cut to heal.
+Release 0.3 neither sends nor carries it, so among such peers that height waits for the cut to heal. Every later release does, and a node cannot make a peer of 0.3 sign what it has no code for, so that ends with their upgrade.
 
 ## What it costs
 

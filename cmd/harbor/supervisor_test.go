@@ -123,7 +123,7 @@ func TestALaunchWaitsUntilItsProgramIsInstalled(t *testing.T) {
 func TestARetiredLedgerStaysReadableAcrossARestart(t *testing.T) {
 	s := devnetShell(t)
 	began := time.Now()
-	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --set trust_period=10s --set maturity_period=1s --detach")
+	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --set trust_period=3s --set maturity_period=1s --detach")
 	s.payUnderShortLease(25, began)
 	s.run("harbor consumer retire quill --from v0")
 	eventually(t, "quill is retired", func() bool { return s.status("v0").Nodes[1].Retired })

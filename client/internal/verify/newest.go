@@ -17,7 +17,7 @@ import (
 
 const (
 	// longestKept bounds KeptFor.
-	longestKept = 10 * time.Second
+	longestKept = 5 * time.Second
 	// longestProof is how much of the wait for a proof is not counted toward KeptFor.
 	longestProof = 3 * time.Duration(chain.MaxBlockInterval) * time.Millisecond
 	// usualProof is how long a node gets for a proof, beyond what it gets for any answer, before more are asked.

@@ -15,10 +15,8 @@ const (
 	excessShare, excessBlocks = 0.1, 6
 	// mostPassedBy is how many blocks with room may lack a transaction that an honest node holds.
 	mostPassedBy = 20
-	// A block of under roomyBytes has room, whatever its leader's cores afford.
+	// A block of under roomyBytes has room, whatever its leader's machine affords.
 	roomyBytes = 64 << 10
-	// A leader must be able to send a block of that size blockCopies times, as to the others in a set of four.
-	blockCopies = 3
 )
 
 // turnsCheck holds one ledger to fair turns. It counts only blocks that were made while nothing but the
@@ -110,22 +108,13 @@ func (t *turnsCheck) checkWaits(w *world, b *block, voters map[string]bool) erro
 		}
 	}
 	for i := range t.waiting {
-		if o := &t.waiting[i]; w.hasRoom(bytes, o.Tx) && o.entry.validator != nil && voters[o.entry.validator.name] {
+		if o := &t.waiting[i]; bytes < roomyBytes && o.entry.validator != nil && voters[o.entry.validator.name] {
 			if o.passedBy++; o.passedBy > mostPassedBy {
 				return fmt.Errorf("%v accepted transaction %v, and %d blocks with room have passed it by", o.entry, o.ID, o.passedBy)
 			}
 		}
 	}
 	return nil
-}
-
-// hasRoom reports whether a block of so many bytes could have held a transaction too. Only an uplink
-// of about a megabit for each block is too thin for roomyBytes.
-func (w *world) hasRoom(bytes int, tx *chain.Tx) bool {
-	if c := w.plan.costs; c != nil && c.onUplink(blockCopies*(bytes+len(tx.Raw))) > w.plan.settings.BlockInterval.Std() {
-		return false
-	}
-	return bytes < roomyBytes
 }
 
 // checkReports finds a report of downtime against an honest validator that voted for most of the window.

@@ -9,6 +9,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/engine/standing"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/disk/memdisk"
@@ -200,4 +201,25 @@ func TestANodeSignsNoAnswerThatCouldPassForItsTwins(t *testing.T) {
 		require.NoError(t, wiped.process.engine.Receive(s.nodes[1].process.id, wire.Encode(&wire.Message{Call: &wire.Call{Nonce: nonce}})))
 	})
 	s.grow(s.provider(), 2)
+}
+
+func TestStandbysGoOnWhenAllFirstHostsDieUnderALock(t *testing.T) {
+	t.Parallel()
+	s := newStandbyScript(t, 1)
+	c := s.provider()
+	s.grow(c, 2)
+	last, primaries := c.height(), s.firstPrimaries(4)
+	lift := s.mesh.sieves.add(func(_, _ *node, m *wire.Message) bool { return m.Vote != nil && m.Vote.Vote.Kind == chain.KindCommit })
+	for _, n := range primaries {
+		s.await("it has locked", func() bool { lock := n.signer.Status().Lock; return lock != nil && lock.Height > last })
+	}
+	for _, n := range primaries {
+		n.kill()
+	}
+	lift()
+	s.pass(time.Minute)
+	reached := c.height()
+	primaries[0].start()
+	s.grow(c, 3)
+	knownbug.Expect(t, "standbys-lack-voted-block", func(t require.TestingT) { require.Greater(t, reached, last) })
 }

@@ -1,7 +1,7 @@
 import { Moment } from "../chain/time.js";
 
 /** How long a proven answer is used again. From half of that on, using it starts its renewal. */
-const keptMs = 10_000;
+const keptMs = 5000;
 
 /** The time that a proof took is added, since slow blocks would use up all of it. Two of the slowest are the most. */
 const slowestProofMs = 20_000;
