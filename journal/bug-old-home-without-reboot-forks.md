@@ -19,4 +19,4 @@ Applying R10 at every start would close both. We did not, since a ledger must su
 answers of all who hold no later block. In the second story a ledger with one validator down must go on, so it forks in the first. Only [a signer elsewhere](../docs/several-machines.md) avoids that.
 
 **Tests.** `TestTheOriginalOfACopiedRecordIsUnsure` uses the real disk. `TestAFileSystemThatIsRolledBackWithoutARebootIsACopy` uses a disk in memory with a real memo; no real file system was rolled back.
-`TestAFileSystemThatIsRolledBackUnderANewContainerIsDoubted` is expected to fail.
+`TestAFileSystemThatIsRolledBackUnderANewContainerIsDoubted` is expected to fail. On real processes, the originals of two moved homes now wait for the fourth validator.

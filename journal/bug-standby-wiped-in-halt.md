@@ -19,4 +19,6 @@ A standby's status now shows the loss, once it is level with its peers and still
 Once a quorum's votes arrive, that block becomes final in spite of the halt, and clears the standby. It did so in all 75 trials in the engine's harness: each choice of who had seen the prepare votes, with none or any one validator down.
 `TestAStandbyGetsOverALossInAHaltThatLeftLocksOnceVotesArrive` keeps two such cases. No code changed for it.
 
+A second host of a validator, which is also called a standby, is not affected: its record is with the remote signer. On real processes, four whose data had been wiped took over within 2.3 s, on a ledger that was running.
+
 **What is left.** [New disks for those with seats](bug-new-disks-in-a-halt-with-votes.md).

@@ -69,7 +69,7 @@ A halt ended within 0.5 s of the relays' return, by a block with the standby's v
 The slower signer also led the simulator to a panic that any node could have met: a part's signature came back after the set had shrunk.
 
 **Not explained.** Before the fixes for the returning primary and for silent addresses, a tester saw a ledger that needed every vote stop for 12 to 19 s, after two takeovers in a row.
-Twelve such cuts in namespaces now stop it for at most 2.9 s, and 240 simulated ones for at most 5.0 s. The cause was never found.
+Twelve such cuts in namespaces now stop it for at most 2.9 s, and 240 simulated ones for at most 5.0 s. The cause was never found. [A frozen supervisor](bug-frozen-supervisor-keeps-node-linked.md) later gave pauses of that length.
 
 ## What came and went
 

@@ -63,7 +63,7 @@ func (l *lineage) beat(ctx context.Context, signer SharedSigner) {
 			// A retired ledger has no quorum to be in touch with.
 			beat.InTouch = beat.InTouch || n.isRetired() && n.isRunning() && n.isReadable()
 		}
-		answer, err := signer.Call(call)
+		answer, err := n.awaitBeat(signer, call)
 		if err != nil {
 			l.stop(err)
 			continue
@@ -73,10 +73,32 @@ func (l *lineage) beat(ctx context.Context, signer SharedSigner) {
 		}
 		if answer.Shift != n.shift && n.isStarted.Load() {
 			n.with((*engine.Engine).EndShift)
-		} else if answer.Shift == n.shift && beat.AtWork {
+		} else if answer.Shift == n.shift && beat.AtWork && n.isRunning() {
 			n.with(func(*engine.Engine) { confirm() })
 		}
 	}
+}
+
+// givesUpAfter is in beats, so that a node which was frozen itself does not wake to find it over. It is as long as a
+// supervisor waits for a silent signer.
+const givesUpAfter = 15
+
+// awaitBeat ends the node's shift if no answer comes, as from a frozen supervisor. A standby has then taken over, and
+// peers would go on taking this node for the validator.
+func (n *Node) awaitBeat(signer SharedSigner, call *shift.Call) (*shift.Answer, error) {
+	if n.shift != 0 && call.Beat.AtWork {
+		unanswered, answered := context.WithCancel(context.Background())
+		defer answered()
+		go func() {
+			for range givesUpAfter {
+				if !sleep.For(unanswered, shift.BeatEvery) {
+					return
+				}
+			}
+			n.with((*engine.Engine).EndShift)
+		}()
+	}
+	return signer.Call(call)
 }
 
 // Succeed starts the next node in place of one that has stopped with shift.ErrOver, from the same state in memory.

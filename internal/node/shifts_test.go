@@ -117,3 +117,27 @@ func TestANodeOutlivesAShiftThatEndsAsItBegins(t *testing.T) {
 		require.NoError(t, opened.Close())
 	}
 }
+
+func TestANodeGivesUpItsShiftWhileItsSupervisorIsFrozen(t *testing.T) {
+	config := aloneConfig(t)
+	opened, err := config.OpenSigner(nil)
+	require.NoError(t, err)
+	desk := &shift.Desk{Roster: shift.NewRoster(1), Signer: opened}
+	line := quietLine{desk.Join("a", false), make(chan struct{}, 1)}
+	config.OpenSigner, config.Shared = nil, line
+	n, err := Start(config)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, n.Close()); require.NoError(t, opened.Close()) })
+	succeed := func(meanwhile func()) {
+		require.Eventually(t, func() bool { return !n.isRunning() }, patience, poll)
+		require.ErrorIs(t, n.Err(), shift.ErrOver)
+		meanwhile()
+		n, err = n.Succeed()
+		require.NoError(t, err)
+	}
+	succeed(func() {})
+	line.pass <- struct{}{}
+	succeed(func() { <-line.pass })
+	from := n.newest.Load().Height
+	require.Eventually(t, func() bool { return n.newest.Load().Height > from+3 }, patience, poll, "nobody took the shift, so it goes on")
+}
