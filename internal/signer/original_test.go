@@ -42,7 +42,7 @@ func skipWithoutTimesOfReading(t *testing.T) {
 	awaitTick()
 	must(os.ReadFile(path))
 	file := must(disk.Peek(path))
-	defer file.Close()
+	t.Cleanup(func() { require.NoError(t, file.Close()) })
 	if stamp := must(disk.StampOf(file)); !stamp.Read.After(stamp.Modified) {
 		t.Skip("this file system keeps no times of reading")
 	}

@@ -94,13 +94,13 @@ func (w *world) checkTurns(b *block) error {
 	if t.due += float64(t.most) / float64(max(able, 1)); float64(t.led) > t.due+excessShare*float64(t.counted)+excessBlocks {
 		return fmt.Errorf("adversaries led %d of %d blocks, and their share is %.0f", t.led, t.counted, t.due)
 	}
-	if err := t.checkWaits(w, b, voters); err != nil {
+	if err := t.checkWaits(b, voters); err != nil {
 		return err
 	}
 	return t.checkReports(w, b)
 }
 
-func (t *turnsCheck) checkWaits(w *world, b *block, voters map[string]bool) error {
+func (t *turnsCheck) checkWaits(b *block, voters map[string]bool) error {
 	bytes := 0
 	for _, each := range b.ledger.blocks[b.parent().lastFull().Header.Height+1:] {
 		for _, tx := range each.body.Txs {

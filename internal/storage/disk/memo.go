@@ -49,8 +49,8 @@ func memoPath(folder string) string {
 	if err != nil {
 		return ""
 	}
-	defer opened.Close()
 	stamp, err := file{opened}.Stamp()
+	_ = opened.Close() // Nothing was written.
 	if err != nil || stamp.Identity.Born == 0 {
 		return ""
 	}
