@@ -110,3 +110,22 @@ func TestAStallNamesInTimeHoweverManyFreezeAndWhenever(t *testing.T) {
 		}
 	}
 }
+
+func TestAValidatorThatCameBackWhileBlocksHadStoppedIsNotNamedAsTheyResume(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7)
+	c.reach(3)
+	for _, down := range [][]int{{6}, {3, 4, 5, 6}, {3, 4, 5}} {
+		c.loses = func(l letter, _ *wire.Message) bool {
+			return slices.Contains(down, l.from) || slices.Contains(down, l.to)
+		}
+		c.pass(20 * time.Second)
+	}
+	c.loses = nil
+	watcher := c.members[0]
+	resumed := watcher.Head().Height + 10
+	c.until(func() bool {
+		require.NotContains(t, watcher.Status().Absent, ledgertest.Validator(6))
+		return watcher.Head().Height >= resumed
+	})
+}

@@ -8,10 +8,11 @@ import (
 
 // Absent names the validators that seem to be down. It informs people, and no rule depends on it.
 //
-// Blocks say who attends. A ledger that has stopped makes none, so there it goes by who answers this node.
+// Blocks say who attends. A ledger that has stopped makes none, so there it goes by who answers this node,
+// and goes on doing so until new blocks can tell.
 func (w *Watcher) Absent(h *height.Height, tallies *voting.Tallies) (names []string) {
 	blocks := max(int(pace.AbsentAfter/h.Parent.Settings.BlockInterval.Std()), 2)
-	stopped := w.IsStalled(h)
+	stopped := w.IsStalled(h) || tallies.HasJustResumed()
 	for seat, member := range h.Set.Members() {
 		missed := tallies.Missed(member.Name)
 		silent := (stopped || missed > 0) && w.touch.IsSilent(seat, w.Uptime())

@@ -6,6 +6,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/consensus"
+	"harbor/internal/engine/pace"
 	"harbor/internal/ledger"
 )
 
@@ -24,6 +25,8 @@ type Tallies struct {
 	commits map[uint64]*chain.Certificate
 	// missed counts, by name, the full blocks in a row whose attendance has left a validator out.
 	missed map[string]int
+	// time is the newest block's, and resumedAt that of the last which came after blocks had stopped.
+	time, resumedAt chain.Time
 	// hasConflict spares each event a look at every tally.
 	hasConflict bool
 }
@@ -48,6 +51,10 @@ func (t *Tallies) Enter(head *ledger.Head, commit *chain.Certificate) *consensus
 		t.commits = map[uint64]*chain.Certificate{}
 	}
 	t.commits[head.Height] = commit
+	if t.time != 0 && head.Time.Since(t.time).Std() > head.Settings.BlockInterval.Std()+pace.AbsentAfter {
+		t.resumedAt = head.Time
+	}
+	t.time = head.Time
 	maps.DeleteFunc(t.commits, func(height uint64, _ *chain.Certificate) bool { return height+head.MostQuickBlocks() < head.Height })
 	if head.IsQuick() {
 		return current
@@ -58,6 +65,11 @@ func (t *Tallies) Enter(head *ledger.Head, commit *chain.Certificate) *consensus
 	}
 	t.missed = missed
 	return current
+}
+
+// HasJustResumed reports whether the newest blocks' attendance may still tell of the time before they had stopped.
+func (t *Tallies) HasJustResumed() bool {
+	return t.resumedAt != 0 && t.time.Since(t.resumedAt).Std() < pace.AbsentAfter
 }
 
 // At returns the tally of a height, or nil.

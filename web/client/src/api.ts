@@ -6,4 +6,5 @@ export * from "./application/transfers.js";
 export { parseExact, stringifyExact } from "./chain/json.js";
 export * from "./gen/harbor/v1/chain_pb.js";
 export * from "./gen/harbor/v1/ledger_pb.js";
+export { addressedTo } from "./nodes/addressee.js";
 export { connect, type Service, shiftPort } from "./nodes/service.js";

@@ -7,6 +7,7 @@ import { Key } from "@harbor/client";
 import { QueryResponseSchema } from "@harbor/client/api";
 import { Devnet } from "../../client/test/devnet.js";
 import { Visitor } from "./chromium.js";
+import { changed } from "./enlarge.js";
 
 const devnet = new Devnet();
 const payee = Key.generate().address;
@@ -48,6 +49,39 @@ test("a retired ledger's transactions and blocks are found", async () => {
   await visitor.heading("Transaction").waitFor();
   await visitor.search("2");
   await visitor.card("Matches").getByRole("link", { name: "2 of tessel" }).waitFor();
+});
+
+test("a retired ledger is read by its id after a newer one has taken its slot", async () => {
+  const asked = new Set<string | undefined>();
+  const tessel = await devnet.api("v0", "tessel");
+  await visitor.page.route("**/Query", async (route) => {
+    const response = await route.fetch();
+    const body = changed(QueryResponseSchema, await response.body(), (answer) => {
+      if (route.request().postDataBuffer()?.includes('"ledger_id":40'))
+        Object.assign(answer, { failure: "", answerJson: '{"currency": 40}' });
+      const page = JSON.parse(answer.answerJson || "{}");
+      if (!page?.ledgers) return;
+      page.ledgers.push({ ...page.ledgers[1], id: 40, name: "lodger", slot: 2 });
+      answer.answerJson = JSON.stringify(page);
+    });
+    return route.fulfill({ response, body });
+  });
+  await visitor.page.route(`${tessel}/*/GetTransaction`, (route) => {
+    asked.add(route.request().headers().accept);
+    return route.continue();
+  });
+  try {
+    await visitor.open("");
+    await visitor.page.reload();
+    await visitor.row("Ledgers", "lodger").waitFor();
+    await visitor.open(`ledger/2/tx/${payment}`);
+    await visitor.card("Operations").waitFor();
+    assert.ok(asked.has("*/*; ledger=2"));
+  } finally {
+    await visitor.page.unrouteAll({ behavior: "ignoreErrors" });
+    await visitor.open("");
+    await visitor.page.reload();
+  }
 });
 
 test("a launch that nobody has approved does not take the name's links", async () => {

@@ -1,6 +1,6 @@
 // The network as this host sees it. The node that served the page says where the provider's is, and that names the rest.
 
-import { connect, type GetStatusResponse, type Service, shiftPort } from "@harbor/client/api";
+import { addressedTo, connect, type GetStatusResponse, type Service, shiftPort } from "@harbor/client/api";
 import { createContext } from "preact";
 import { useContext } from "preact/hooks";
 import { type Outages, useOutages } from "./outages.js";
@@ -58,14 +58,16 @@ export function useNetwork(): Network {
   return network;
 }
 
-const services = new Map<string | undefined, Service>();
+const services = new Map<string, Service>();
 const noPort = () => Promise.reject(new Error("this page's address has no port to count the other ledgers' from"));
-const displaced = connect("", () => Promise.reject(new Error("a newer ledger has taken this retired one's ports")));
 
 function nodeOf(home: GetStatusResponse, { id, name, slot }: Pick<LedgerRecord, "id" | "name" | "slot">): Node {
   const url = shiftPort(location.origin, slot - home.slot);
-  const service = services.get(url) ?? (url ? connect(url) : connect("", noPort));
-  services.set(url, service);
+  const place = `${url} ${id}`;
+  // A newer ledger may have taken a retired one's ports, and passes on the calls that name it.
+  const service =
+    services.get(place) ?? (url ? connect(url, id === 0 ? undefined : addressedTo(id)) : connect("", noPort));
+  services.set(place, service);
   return { key: String(id), id, name, url, service };
 }
 
@@ -120,13 +122,7 @@ export function useLiveNetwork(home: GetStatusResponse): Network {
     : home.ledgerId === 0
       ? []
       : [{ id: home.ledgerId, name: home.name, slot: home.slot }];
-  // A retired ledger's node runs on until a newer ledger takes its ports. What answers there then is not this ledger.
-  const isDisplaced = ({ id, slot }: Pick<LedgerRecord, "id" | "slot">) =>
-    records.some((other) => other.slot === slot && other.id > id && other.state !== "launching");
-  const nodes = consumers.map((consumer) => ({
-    ...nodeOf(home, consumer),
-    ...(isDisplaced(consumer) && { url: undefined, service: displaced }),
-  }));
+  const nodes = consumers.map((consumer) => nodeOf(home, consumer));
   const recordOf = (node: Node) => records.find(({ id }) => id === node.id);
   const isLive = (node: Node) => !["launching", "retired"].includes(recordOf(node)?.state ?? "");
   const statusOf = useReadings<Node, GetStatusResponse>(
