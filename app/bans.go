@@ -29,16 +29,23 @@ type Ban struct {
 	Account chain.Address `json:"account,omitzero"`
 }
 
-func (v *View) checkBans(m *Movement) error {
-	if bans.Has(v, Ban{m.Asset, everyone}) {
+func (c *Context) checkBans(books *View, m *Movement) error {
+	if bans.Has(books, Ban{m.Asset, everyone}) {
 		return ErrPaused.Because("the issuer has paused asset %d", m.Asset)
 	}
 	for _, account := range [...]chain.Address{m.From, m.To} {
-		if bans.Has(v, Ban{m.Asset, account}) {
+		if bans.Has(books, Ban{m.Asset, account}) && (m.Asset != c.run.currency || !c.cannotBeFrozen(account)) {
 			return ErrFrozen.Because("the issuer of asset %d has frozen %v", m.Asset, account)
 		}
 	}
 	return nil
+}
+
+// cannotBeFrozen is true of the application's own accounts. Nobody could pay the application what it owes, while its deadlines
+// would run on. One may have been frozen under earlier rules, or before the application named it.
+func (c *Context) cannotBeFrozen(account chain.Address) bool {
+	isOwn := c.run.application.IsKeyless
+	return c.Rules >= chain.GuardedRules && isOwn != nil && !IsUnopened(&c.View, account) && isOwn(&c.View, account)
 }
 
 // kind returns the decree that begins or ends the ban.
@@ -84,6 +91,9 @@ const frozenPerPage = 256
 
 // Bans is a query that every ledger answers. It lists the frozen accounts from the request's on.
 var Bans = NewQuery("harbor-frozen", func(v *View, from Ban) (BansPage, error) {
+	if v.Rules >= chain.GuardedRules && v.isOwn(from.Asset) {
+		from.Asset = v.Currency()
+	}
 	page := BansPage{Paused: bans.Has(v.bank(), Ban{from.Asset, everyone}), Frozen: []chain.Address{}}
 	for ban := range bans.Within(v.bank(), from, 1) {
 		if len(page.Frozen) == frozenPerPage {

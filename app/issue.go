@@ -131,9 +131,7 @@ const vitalRulings = 1 << 16
 
 // Freeze holds at once on the issuer's ledger, and on each other once its decree has arrived.
 var Freeze = NewOperation("harbor-freeze", asIssuer(func(c *Context, f Freezing) error {
-	// Nobody could pay the application what it owes, while its deadlines would run on.
-	isOwn := c.run.application.IsKeyless
-	if c.Rules >= chain.GuardedRules && f.Frozen && isOwn != nil && !IsUnopened(&c.View, f.Account) && isOwn(&c.View, f.Account) {
+	if f.Frozen && c.cannotBeFrozen(f.Account) {
 		return ErrNotAllowed.Because("%v is the application's own account; pause the currency instead", f.Account)
 	}
 	if c.Rules >= chain.GuardedRules && heraldCell.Get(c.bank()).Rulings >= vitalRulings {

@@ -180,7 +180,7 @@ var AccountKeys = NewQuery("harbor-account", func(v *View, r BalanceRequest) (Ke
 // IsOfKeys reports whether an entry of a state says who controls an account. Only a successor starts with those.
 func IsOfKeys(key []byte) bool { return bytes.HasPrefix(key, []byte(BankNamespace+"keys")) }
 
-// LostWithoutKeychain returns the account of such an entry, unless that is a key's own and the key can act for it alone.
+// LostWithoutKeychain returns the account of such an entry, unless that is a key's own and has no other. The first may have been lost.
 func LostWithoutKeychain(key, value []byte) (account chain.Address, isLost bool) {
 	if !IsOfKeys(key) || !keychains.holds(key, len(account)) {
 		return account, false
@@ -188,7 +188,7 @@ func LostWithoutKeychain(key, value []byte) (account chain.Address, isLost bool)
 	account = chain.Address(key[len(key)-len(account):])
 	keychain, _ := codec.Decode[Keychain](value) // One that cannot be read lacks the key too.
 	_, isShared := account.Home()
-	return account, isShared || keychain.checkQuorum(account, []chain.Address{account}, nil) != nil
+	return account, isShared || !slices.Equal(keychain.Keys, []chain.Address{account})
 }
 
 // CheckEntryOfKeys refuses such an entry of a first state, which anyone may have made, unless the bank can read it.

@@ -31,17 +31,24 @@ func (c *Context) permit(kind string, asset chain.Asset, from, to chain.Address,
 			return err
 		}
 	}
-	if to != feePool || kind == MoveDeparture {
+	// What an application gives from its own accounts is a fee, and the provider judges other ledgers' currencies.
+	if to != feePool || kind == MoveDeparture || from != c.Sender || !c.run.books(c.Moment).isOwn(asset) {
 		return nil
 	}
 	return c.checkGift(asset)
 }
 
-// checkGift keeps out of a consumer's fee pool what may be an issued currency. The pool passes all that it holds to the
-// provider, where the issuer may not have allowed it.
+// checkGift keeps a user's gift out of a consumer's fee pool, unless its currency is known to be allowed on the provider.
+// The pool passes on all that it holds.
 func (c *Context) checkGift(asset chain.Asset) error {
-	if c.Rules < chain.GuardedRules || c.Ledger == chain.ProviderID || c.isOwn(asset) && issueCell.Get(c.run.books(c.Moment)).Issuer.IsZero() {
+	if c.Rules < chain.GuardedRules || c.Ledger == chain.ProviderID {
 		return nil
+	}
+	if books := c.run.books(c.Moment); books.isOwn(asset) {
+		h := heraldCell.Get(books)
+		if at := h.find(chain.ProviderID); issueCell.Get(books).Issuer.IsZero() || at >= 0 && h.Destinations[at].Allowed {
+			return nil
+		}
 	}
 	return ErrNoKey.Because("this ledger's fee pool cannot pass that currency on; to give it to the stakers, send it to the same account on the provider")
 }
@@ -64,7 +71,7 @@ func (c *Context) judge(m Movement) error {
 	if m.Asset == c.Ledger {
 		m.Asset = c.run.currency
 	}
-	if err := books.checkBans(&m); err != nil {
+	if err := c.checkBans(books, &m); err != nil {
 		return err
 	}
 	if hook := c.run.application.CheckMove; hook != nil {

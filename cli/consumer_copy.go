@@ -55,7 +55,7 @@ func (f *funding) checkOwnersKeepAccounts(ctx context.Context, exported largesta
 	}
 	var losses []string
 	if returned.count > 0 {
-		losses = append(losses, fmt.Sprintf("%d of its accounts would go back to first keys that control them no longer, among them %s",
+		losses = append(losses, fmt.Sprintf("%d of its accounts would go back to their first keys alone, which may be lost or stolen, among them %s",
 			returned.count, joinNames(returned.named, chain.Address.String)))
 	}
 	if locked.count > 0 {

@@ -50,8 +50,10 @@ func TestACopyGivesNoAccountBackToARemovedKeyUnasked(t *testing.T) {
 		w.json("consumer export quill --out " + path)
 	}
 	launch := "consumer launch twin --app payments --from dave --sign-only --copy --state " + path
-	exportWith(ledgertest.Keychain(1, "bob", "carol"))
+	exportWith(ledgertest.Keychain(1, "bob"))
 	w.json(launch)
+	exportWith(ledgertest.Keychain(1, "bob", "carol"))
+	w.refuse(bob.String(), launch)
 	exportWith(ledgertest.Keychain(1, "carol"))
 	w.refuse(bob.String(), launch)
 	w.json(launch + " --reset-keys")

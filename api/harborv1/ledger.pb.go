@@ -2890,7 +2890,7 @@ type QueryRequest struct {
 	Prove bool `protobuf:"varint,4,opt,name=prove,proto3" json:"prove,omitempty"`
 	// Leaves out the header if the answer is from this height, since the caller has it.
 	KnownHeight uint64 `protobuf:"varint,5,opt,name=known_height,json=knownHeight,proto3" json:"known_height,omitempty"`
-	// Says that the caller, when it runs the query over the proof, leaves quick blocks out of the height.
+	// Says that the caller, when it runs the query over the proof, knows version 6 of the rules, and leaves quick blocks out of the height.
 	// Without it, a node proves no answer of a native application that would then differ.
 	CountsTurns   bool `protobuf:"varint,6,opt,name=counts_turns,json=countsTurns,proto3" json:"counts_turns,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -52,6 +52,8 @@ func TestInterestWaitsInThePoolWhileTheTreasuryIsFrozen(t *testing.T) {
 	l.Must("alice", lending.Repay.With(sum(100)))
 	require.Zero(t, l.Balance("treasury"))
 	l.Must("bob", freeze("treasury", false))
+	l.Must("bob", lending.Deposit.With(sum(1)))
+	require.EqualValues(t, 40, l.Balance("treasury"), "any operation releases it")
 	l.Must("alice", lending.Repay.With(sum(1000)), lending.Withdraw.With(sum(1000)))
 	require.EqualValues(t, 41, l.Balance("treasury"))
 }

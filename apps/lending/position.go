@@ -78,6 +78,7 @@ type account struct {
 
 func open(c *app.Context, address chain.Address) account {
 	a := read(&c.View, address)
+	releaseWithheld(c, a.terms.Treasury)
 	if added := a.accrue(a.terms.Rate, c.Time); added > 0 {
 		c.Emit(chain.Event{Kind: EventInterest, From: address, Amount: added})
 	}
@@ -103,16 +104,21 @@ func payInterest(c *app.Context, treasury chain.Address, interest uint64) error 
 	if c.Rules < chain.GuardedRules {
 		return c.Transfer(c.Sender, treasury, interest)
 	}
-	waiting := withheld.Get(c)
 	if isFrozen, _ := app.Standstill(&c.View, treasury); isFrozen {
-		withheld.Set(c, waiting+interest)
+		withheld.Set(c, withheld.Get(c)+interest)
 		return c.Transfer(c.Sender, Pool, interest)
 	}
-	if err := c.Transfer(c.Sender, treasury, interest); err != nil || waiting == 0 {
-		return err
+	return c.Transfer(c.Sender, treasury, interest)
+}
+
+// releaseWithheld pays the treasury what has waited, unless that is still refused.
+func releaseWithheld(c *app.Context, treasury chain.Address) {
+	if c.Rules < chain.GuardedRules {
+		return
 	}
-	withheld.Set(c, 0)
-	return c.Transfer(Pool, treasury, waiting)
+	if waiting := withheld.Get(c); waiting > 0 && c.Transfer(Pool, treasury, waiting) == nil {
+		withheld.Set(c, 0)
+	}
 }
 
 // save stores the position, in as few bytes as it needs, and records the change as an event.

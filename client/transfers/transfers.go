@@ -35,7 +35,7 @@ func Asset(ctx context.Context, c *client.Client, name string) (chain.Asset, err
 // Balance returns what an account holds of any asset on a ledger, the ledger's own included.
 func Balance(ctx context.Context, l *client.Ledger, account chain.Address, asset chain.Asset) (client.Answer[uint64], error) {
 	page, err := client.Query(ctx, l, app.Assets, app.AssetsRequest{Account: account, From: asset})
-	if err == nil && page.Value.Currency == asset {
+	if err == nil && (page.Value.Currency == asset || l.Domain().Ledger == asset) {
 		return client.Query(ctx, l, app.Balance, app.BalanceRequest{Account: account})
 	}
 	answer := client.Answer[uint64]{Height: page.Height, Time: page.Time}

@@ -47,6 +47,10 @@ type Settings struct {
 }
 
 func start(c *app.Context, s Settings) error {
+	// An issuer could freeze the leading bidder, whom nobody could then refund and outbid, or pause until the time is up.
+	if currency, _ := app.OwnCurrency.Answer(&c.View, struct{}{}); currency.Issue != nil {
+		return app.ErrNotAllowed.Because("an auction's currency must have no issuer")
+	}
 	settings.Set(c, s)
 	return nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"testing"
 
 	"harbor/app"
@@ -42,5 +43,14 @@ func TestABidIsCheapInTheModule(t *testing.T) {
 	}
 	if lot := apptest.Ask(ledger, Show, "vase"); lot.Bid != 30 {
 		t.Errorf("the leading bid is %d, not 30", lot.Bid)
+	}
+}
+
+func TestALaunchWithAnIssuerIsRefused(t *testing.T) {
+	ledger := apptest.New(t, Application, apptest.Funds{"alice": 1}, func(store app.Store) error {
+		return app.SetIssue(store, app.Issue{Issuer: apptest.Address("alice"), Cap: 1})
+	})
+	if err := ledger.Init("alice", `{"least_bid": 1}`); !errors.Is(err, app.ErrNotAllowed) {
+		t.Errorf("the launch gave %v", err)
 	}
 }

@@ -105,7 +105,7 @@ func (x *execution) applySteps(tx decodedTx) error {
 			if err := step.Apply(c); err != nil {
 				return err
 			}
-			if isGuard(tx.Operations[i].Kind) {
+			if x.isGuard(tx.Operations[i].Kind) {
 				ofGuards += x.run.Growth() - beforeStep
 			}
 		}

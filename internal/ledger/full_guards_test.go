@@ -86,3 +86,20 @@ func TestGuardsLeaveTheReserveToChangesThatAddNoEntry(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOperationThatOnlyHasAGuardsNameWidensNoReserve(t *testing.T) {
+	namesake := app.NewOperation(app.SetKeys.Kind(), putBlob).Vital()
+	n := ledgertest.New(t, ledgertest.Config{Application: &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{put, namesake}}})
+	launch := n.NewLedger("hoard")
+	launch.StateTerms.LimitMiB = 1
+	hoard := n.LaunchAs(launch)
+	failureOf := func(operation chain.Operation) string {
+		sent := hoard.Send("bob", operation)
+		n.RunUntil(chain.Minute, func() bool { return sent.Height > 0 })
+		return sent.Failure
+	}
+	require.Empty(t, failureOf(put.With(blob{0, 1})))
+	require.Empty(t, failureOf(namesake.With(blob{1, 1 << 19})))
+	require.Empty(t, failureOf(namesake.With(blob{2, 3 << 18})))
+	require.Equal(t, "state_full", failureOf(put.With(blob{0, 60})))
+}

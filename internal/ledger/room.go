@@ -85,11 +85,14 @@ func (x *execution) overLimit() uint64 {
 	return uint64(max(0, int64(x.room.Size)+x.run.Growth()-int64(x.room.Limit())))
 }
 
-// guardBytesCell has what freezes and first replacements of keys have added beyond the limit. Those bound themselves,
-// but can be far larger than the reserve, so they use up nobody else's room.
-var guardBytesCell = app.NewCell[uint64]("guard-bytes")
-
-func isGuard(kind string) bool { return kind == app.Freeze.Kind() || kind == app.SetKeys.Kind() }
+// isGuard does not go by the name alone, which an application may have taken for an operation of its own.
+func (x *execution) isGuard(kind string) bool {
+	if kind != app.Freeze.Kind() && kind != app.SetKeys.Kind() {
+		return false
+	}
+	operation := x.rules.Application.Operation(kind)
+	return operation == app.Freeze || operation == app.SetKeys
+}
 
 // countGuards takes what those operations have added in a transaction that has succeeded.
 func (x *execution) countGuards(growth int64) {
@@ -97,14 +100,14 @@ func (x *execution) countGuards(growth int64) {
 		return
 	}
 	if beyond := min(uint64(growth), x.overLimit()); beyond > 0 {
-		guardBytesCell.Set(x.own, guardBytesCell.Get(x.own)+beyond)
+		app.AddGuardBytes(x.role.Context, beyond)
 	}
 }
 
 // isOverByAtMost reports whether the state, less the guards' bytes, is within so much of its limit.
 func (x *execution) isOverByAtMost(allowance uint64) bool {
 	over := x.overLimit()
-	return over <= allowance || x.role.Rules >= chain.GuardedRules && over <= allowance+guardBytesCell.Get(x.own)
+	return over <= allowance || x.role.Rules >= chain.GuardedRules && over <= allowance+app.GuardBytes(&x.role.View)
 }
 
 // chargeGrowth holds what a transaction has added to the limit and the price.

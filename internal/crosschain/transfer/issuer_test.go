@@ -1,7 +1,6 @@
 package transfer_test
 
 import (
-	"cmp"
 	"fmt"
 	"testing"
 
@@ -132,7 +131,7 @@ func TestAFreezeAndAPauseHoldOnEveryWayAndEveryLedger(t *testing.T) {
 			for i, way := range ways {
 				require.Equal(t, want, w.try(way.on, way.sender, way.operation), "way %d", i)
 			}
-			require.Equal(t, cmp.Or(want, "account_has_no_key"), w.try(usd, "bob", payIn(id, chain.FeePool)))
+			require.Equal(t, want, w.try(usd, "bob", payIn(id, chain.FeePool)))
 			w.must(w.quill, "bob", payIn(w.quill.ID(), carol))
 		}
 	}

@@ -122,7 +122,14 @@ func MostToOpen(tree *state.Tree) uint64 {
 	version := tree.Pin()
 	defer version.Release()
 	var ofShared, ofKey uint64
-	for account, balance := range app.NewUnmeteredView(version, app.Namespace, app.Moment{}).Balances(chain.Address{}) {
+	// A view would seek each balance anew, which on a paged state loads a page for each.
+	for key, value := range version.Entries {
+		rest, isBalance := bytes.CutPrefix(key, []byte(balancePrefix))
+		if !isBalance || len(rest) != len(chain.Address{}) {
+			continue
+		}
+		account := chain.Address(rest)
+		balance, _ := binary.Uvarint(value)
 		if _, isShared := account.Home(); isShared {
 			ofShared = max(ofShared, balance)
 		} else if !app.IsHarbors(account) {

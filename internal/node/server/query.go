@@ -69,7 +69,7 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 			return err
 		}
 		if isConsumersOwn {
-			if err := s.checkCountsAlike(application, query, request, head, version, response); err != nil {
+			if err := s.checkReadsAlike(application, query, request, head, version, response); err != nil {
 				return err
 			}
 		}
@@ -84,18 +84,18 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 	})
 }
 
-// checkCountsAlike withholds a proof that the caller might misread. A native program of release 0.3.0 runs its query with
-// the header's height, which counts quick blocks too, and calls whatever comes of that verified.
-func (s *service) checkCountsAlike(application *app.Application, query app.AnyQuery, request *harborv1.QueryRequest, head *ledger.Head, reader app.Reader, right *harborv1.QueryResponse) error {
+// checkReadsAlike withholds a proof that the caller might misread, and then call verified. A native program from before
+// release 0.5.0 runs its query as under version 5 of the rules, and may count quick blocks in the height.
+func (s *service) checkReadsAlike(application *app.Application, query app.AnyQuery, request *harborv1.QueryRequest, head *ledger.Head, reader app.Reader, right *harborv1.QueryResponse) error {
 	moment, misread := head.Moment(), new(harborv1.QueryResponse)
-	if !request.Prove || request.CountsTurns || moment.Height == head.Height || head.Module != (chain.Hash{}) {
+	if !request.Prove || request.CountsTurns || moment.Height == head.Height && head.Rules < chain.GuardedRules || head.Module != (chain.Hash{}) {
 		return nil
 	}
-	moment.Height = head.Height
+	moment.Height, moment.Rules = head.Height, min(head.Rules, chain.ProvenRules)
 	if err := s.answer(application, query, request, reader, moment, misread); err != nil || misread.AnswerJson == right.AnswerJson && misread.Failure == right.Failure {
 		return err
 	}
-	return refuse(connect.CodeFailedPrecondition, "query %q depends on the height, which leaves out quick blocks; build your program with Harbor 0.5.0 or later, or set counts_turns", query.Name())
+	return refuse(connect.CodeFailedPrecondition, "query %q depends on version 6 of the rules, or on the height, which leaves out quick blocks; build your program with Harbor 0.5.0 or later, or set counts_turns", query.Name())
 }
 
 // workersOf returns a query's share of the applicationWorkers.

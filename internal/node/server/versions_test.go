@@ -91,3 +91,18 @@ func TestNoProofGoesToACallerThatMayMiscountTheHeight(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 10*(answer.Height-1), answer.Value)
 }
+
+func TestNoProofGoesToACallerThatMayLackTheRules(t *testing.T) {
+	guarded := app.NewQuery("guarded", func(v *app.View, _ struct{}) (bool, error) { return v.Rules >= chain.GuardedRules, nil })
+	network := servertest.NewOf(t, ledgertest.Config{
+		Start: chain.TimeOf(time.Now()), Consumers: []string{"quill"},
+		Application: &app.Application{Name: "payments", Version: 1, Operations: payments.Application.Operations, Queries: []app.AnyQuery{guarded}},
+	})
+	network.Step()
+	s := serveNode(t, network, network.NewNode("quill", 1))
+	_, err := s.Query(t.Context(), &v1.QueryRequest{Name: "guarded", RequestJson: "{}", Prove: true})
+	require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err))
+	answer, err := client.Query(t.Context(), s.verified("quill"), guarded, struct{}{})
+	require.NoError(t, err)
+	require.True(t, answer.Value)
+}

@@ -1543,7 +1543,7 @@ export type QueryRequest = Message<"harbor.v1.QueryRequest"> & {
   knownHeight: bigint;
 
   /**
-   * Says that the caller, when it runs the query over the proof, leaves quick blocks out of the height.
+   * Says that the caller, when it runs the query over the proof, knows version 6 of the rules, and leaves quick blocks out of the height.
    * Without it, a node proves no answer of a native application that would then differ.
    *
    * @generated from field: bool counts_turns = 6;
