@@ -1,13 +1,13 @@
-# A client of 0.4.0 gives a wrong debt after any pause or freeze under version 6
+# A client of 0.4.0 gave a wrong debt after a pause or a freeze under version 6
 
-**Found by.** An independent tester (a model), whose report this is.
+**Found by.** An independent tester (a model), who tried to break the fixes for issuers and full states.
 
-**Kind:** wrong answer. The fix's journal mentions it, but docs/known-issues.md does not.
-**Promise:** docs/architecture.md: clients of older releases keep working.
-**Trigger:** a pause of 12 s that has ended, and then 0.4.0's `loan show`.
-**Got:** 1,000,000,144, which is past the limit, where the debt at the same block is 999,999,732. Exit 0. In `mixed-tour.py`, 0.4.0's `account show` also listed an officer's session that version 6 had ended.
-**Cause:** the old client runs its own query, which reads neither `stopwatch` nor `stood-still`.
-**Fix:** have nodes prove no such query to a client that does not name version 6, as daee5e44 does for heights.
-**Repeats:** 2 of 2, and once with a freeze after a real upgrade. The control agrees.
+**How it showed.** After a pause of 12 s, its `loan show` gave 1,000,000,144 as verified, where the debt was 999,999,732.
 
-**Open.** `bugs/run old-client-misstates-debt` shows it, and is expected to fail. No fix has been tried.
+**Cause.** A client runs a native application's query itself, and the old code leaves out no standstill.
+
+**Fix.** For a caller that does not set `counts_turns`, the node also runs the query as under version 5. If the answer differs, it refuses the proof, and says to rebuild the program. That widens [the check for quick blocks](bug-old-client-misreads-quick-ledger.md), and names no application.
+
+**Test.** `TestNoProofGoesToACallerThatMayLackTheRules` failed without the fix. The tester's script now ends at that refusal, and its control still gets an answer.
+
+**Cost.** Each such query of an old client runs twice. Queries that every ledger has are not compared, since their answers gain fields, so an old `account show` may list a session that version 6 has ended.
