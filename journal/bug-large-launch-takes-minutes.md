@@ -8,6 +8,6 @@
 
 **Fix.** It walks the entries once.
 
-**Test.** No test asserts on speed, and `TestALedgerWithAFeeFundsSomebodyWhoCanOpenItsSharedAccounts` covers the result. LARGE
+**Test.** No test asserts on speed, and `TestALedgerWithAFeeFundsSomebodyWhoCanOpenItsSharedAccounts` covers the result.
 
 **Cost.** None.
