@@ -2,15 +2,12 @@ package node
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/engine"
-	"harbor/internal/storage/disk"
 )
 
 // endingFile, in the node's folder, holds a keptEnding.
@@ -28,16 +25,7 @@ type keptEnding struct {
 	Holders []string `max:"256" codec:"added"`
 }
 
-// readEnding takes a file that is missing or damaged for an empty one.
-func readEnding(dir string) keptEnding {
-	summed, _ := os.ReadFile(filepath.Join(dir, endingFile))
-	data, _ := disk.Checked(summed, 0)
-	kept, err := codec.Decode[keptEnding](data)
-	if err != nil {
-		return keptEnding{}
-	}
-	return kept
-}
+func readEnding(dir string) keptEnding { return readSummed[keptEnding](filepath.Join(dir, endingFile)) }
 
 // GatheredClosings returns those that a node of release 0.3 kept in a folder, if they are of that block.
 // Their signers may have left since, or destroyed their keys.
@@ -69,7 +57,7 @@ func (n *Node) recallEnding() (duty func()) {
 			kept.Claimed = max(kept.Claimed, own+1)
 		}
 		// A write that fails, as on a full disk, is tried again.
-		if kept.Claimed != written && n.writeEnding(codec.Encode(&kept)) == nil {
+		if kept.Claimed != written && writeSummed(filepath.Join(n.config.Dir, endingFile), codec.Encode(&kept)) == nil {
 			written = kept.Claimed
 		}
 	}
@@ -98,16 +86,4 @@ func (n *Node) closeLedger() {
 	if n.mayClose() {
 		n.with((*engine.Engine).CloseLedger)
 	}
-}
-
-func (n *Node) writeEnding(data []byte) error {
-	file, err := disk.Replace(filepath.Join(n.config.Dir, endingFile), 0o600)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Cleanup() }()
-	if _, err := file.Write(slices.Concat(data, disk.Checksum(data, 0))); err != nil {
-		return err
-	}
-	return file.Keep()
 }
