@@ -10,8 +10,12 @@ import (
 
 // This file says when a node times its uplink, and what follows from the result.
 
-// calmPeriods is the longest between two trials on a ledger that carries load.
-const calmPeriods = 32
+const (
+	// calmPeriods is the longest between two trials on a ledger that carries load.
+	calmPeriods = 32
+	// mostDoublings bounds the wait for a trial's answers, which doubles each time that it runs out.
+	mostDoublings = 5
+)
 
 // Time takes the letters of a part or shard that are about to leave, if any, and returns them with any probes.
 func (w *Window) Time(burst []outbox.Letter) []outbox.Letter {
@@ -31,7 +35,7 @@ func (w *Window) Time(burst []outbox.Letter) []outbox.Letter {
 func (w *Window) needsBareTrial(now time.Duration) bool {
 	const turns = 4
 	u, self := &w.uplink, w.Peers.Self()
-	return self >= 0 && int(now/w.Pace.Period())%turns == self%turns &&
+	return self >= 0 && (u.isWidening || int(now/w.Pace.Period())%turns == self%turns) &&
 		(u.proven == 0 || u.isInDoubt && w.lastBytes >= leastBlockBytes && w.Peers.IsLarge(self))
 }
 
@@ -41,8 +45,13 @@ func (w *Window) trialGap() time.Duration {
 	nearsLimit := bytes > w.bytesAt(linkOffer(u.limit))/2
 	outgrowsProof := bytes > 2*w.timedBytes && bytes > w.bytesAt(linkOffer(u.proven))/4
 	switch {
+	case u.isAwaited():
+		// Another would only queue behind it. But faulty peers may be keeping their answers, so the wait has an end.
+		return calmPeriods * period << min(u.overdue, mostDoublings)
 	case len(u.probes) > 0:
 		return offerLasts * period
+	case u.isWidening:
+		return 0
 	case u.proven == 0, u.isInDoubt, outgrowsProof, nearsLimit && u.isRising:
 		return period * 3 / 4
 	case bytes < leastBlockBytes/2:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor/internal/engine/outbox"
+	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
@@ -38,6 +39,12 @@ type uplink struct {
 	probes []probe
 	// handing is how long the node took to hand them to its links. That is a wait for a core, which the Gauge sees.
 	handing time.Duration
+	// overdue counts the trials in a row that were given up.
+	overdue int
+	// padding is for each probe of a trial that follows no shards. All linked validators share the sum equally.
+	// isBare means that the newest trial is such a one, and isWidening that the last was too short to go by.
+	padding            int
+	isBare, isWidening bool
 }
 
 // A probe is one peer's part in a trial. Its weight is 1, or the peer's share of the draws if that is more.
@@ -54,15 +61,17 @@ const (
 	// A trial draws so many validators by power, and goes by the delay that the quickest few keep within. A minority
 	// gets about four of the draws, so it can neither lengthen that delay nor hide it.
 	draws, quickest = 12, 5
-	// barePadding is for each probe of a trial that follows no shards. All linked validators share the sum equally.
-	barePadding = 24 << 10
+	// Padding starts small, and grows by paddingGrowth for as long as it leaves within longestPadding. So it is soon
+	// gone from a thin link too, which every ledger of a restarted validator times at once.
+	leastPadding, mostPadding, paddingGrowth = 1536, 24 << 10, 4
+	longestPadding                           = pace.LongestTrip
 	// A delay within jitter may be no queue at all, and so sets no limit.
 	jitter = 2 * peer.Nearby
 )
 
 // send takes a burst that is about to leave. If tries is set, it adds the probes of a new trial.
 func (u *uplink) send(burst []outbox.Letter, tries bool, now time.Duration) []outbox.Letter {
-	each, copies := barePadding, 0
+	each, copies := 0, 0
 	for _, letter := range burst {
 		each, copies = letter.Message.BlockBytes(), copies+len(letter.To)
 	}
@@ -70,10 +79,17 @@ func (u *uplink) send(burst []outbox.Letter, tries bool, now time.Duration) []ou
 	if !tries || len(burst) > 0 && each*copies < leastBlockBytes/2 {
 		return burst
 	}
-	u.number, u.sentAt, u.behind = u.number+1, now, u.queued
-	if others := u.draw(); len(burst) == 0 && len(others) > 0 {
+	if u.isAwaited() {
+		u.overdue, u.padding = u.overdue+1, leastPadding
+	}
+	u.number, u.sentAt, u.behind, u.isBare = u.number+1, now, u.queued, len(burst) == 0
+	if u.isBare {
+		u.padding = max(u.padding, leastPadding)
+		each = u.padding
+	}
+	if others := u.draw(); u.isBare && len(others) > 0 {
 		// On a few idle connections TCP would hold so much back for up to a round trip, which would pass for a slow link.
-		each = barePadding * len(u.probes) / (len(u.probes) + len(others))
+		each = u.padding * len(u.probes) / (len(u.probes) + len(others))
 		filler := &wire.Probe{Number: u.number, Padding: make([]byte, each)}
 		burst = append(burst, outbox.Block.Letter(others, &wire.Message{Probe: filler}).Beside())
 		u.behind += float64(each * len(others))
@@ -122,6 +138,17 @@ func (u *uplink) draw() (others []peer.ID) {
 	return others
 }
 
+// isAwaited reports whether a trial is open, and enough of its links are left for it to end.
+func (u *uplink) isAwaited() bool {
+	var weight float64
+	for _, each := range u.probes {
+		if each.answered || u.peers.IsMember(each.peer) {
+			weight += each.weight
+		}
+	}
+	return weight >= quickest
+}
+
 // onAnswer takes a peer's answer to a probe.
 func (u *uplink) onAnswer(p *peerset.Peer, number uint32, now time.Duration) {
 	for i := range u.probes {
@@ -131,7 +158,7 @@ func (u *uplink) onAnswer(p *peerset.Peer, number uint32, now time.Duration) {
 	}
 }
 
-// conclude ends the trial once no further answer could change it, and reports whether it did.
+// conclude ends the trial once no further answer could change it, and reports whether it has given a rate.
 func (u *uplink) conclude(now time.Duration) bool {
 	for i := range u.probes {
 		if each := &u.probes[i]; !each.answered {
@@ -147,8 +174,12 @@ func (u *uplink) conclude(now time.Duration) bool {
 		// The padding of the other probes may still be in the queue.
 		passed += float64(each.padding)
 		if count += each.weight; count >= quickest {
+			u.probes, u.overdue = nil, 0
+			if u.isWidening = u.isBare && u.padding < mostPadding && each.delay < longestPadding+2*u.handing; u.isWidening {
+				u.padding *= paddingGrowth
+				return false
+			}
 			u.take(passed/max(each.delay, shortestBusy).Seconds(), each.delay > jitter+2*u.handing)
-			u.probes = nil
 			return true
 		}
 	}

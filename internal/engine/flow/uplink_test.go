@@ -29,7 +29,7 @@ func limitAfterBareTrial(t *testing.T, delay func(own, all int) time.Duration) f
 	}
 	set, err := chain.NewSet(members)
 	require.NoError(t, err)
-	u := uplink{peers: peerset.New(farNetwork{}, 0), limit: mostOffer}
+	u := uplink{peers: peerset.New(farNetwork{}, 0), limit: mostOffer, padding: mostPadding}
 	u.peers.Seat(set, 0)
 	for i, member := range set.Members()[1:] {
 		u.peers.Add(peer.ID{byte(i)}, []chain.PublicKey{member.Key}, 0)
