@@ -86,7 +86,7 @@ func (m *Mesh) acceptAll(ctx context.Context, listener *net.TCPListener) {
 }
 
 func (m *Mesh) arrive(conn *net.TCPConn, room int) {
-	ctx, cancel := context.WithTimeout(m.ctx, m.timing.handshake)
+	ctx, cancel := context.WithCancel(m.ctx)
 	a := &arrival{conn: conn, source: sourceOf(conn.RemoteAddr()), cancel: cancel, done: make(chan struct{})}
 	m.mu.Lock()
 	if len(m.arrivals) == room {
@@ -101,7 +101,9 @@ func (m *Mesh) arrive(conn *net.TCPConn, room int) {
 	var costly bool
 	config := &tls.Config{GetConfigForClient: func(first *tls.ClientHelloInfo) (*tls.Config, error) {
 		err := m.answerKnock(a, parseKnock(first.ServerName))
-		if err == nil && !m.awaitHandshake(a, ctx.Done()) {
+		turn, giveUp := context.WithTimeout(ctx, m.timing.handshake)
+		defer giveUp()
+		if err == nil && !m.awaitHandshake(a, turn.Done()) {
 			err = errCrowded
 		}
 		costly = err == nil
@@ -116,7 +118,7 @@ func (m *Mesh) arrive(conn *net.TCPConn, room int) {
 			m.passOn(conn, lodger)
 			return
 		}
-		id, err := m.handshake(ctx, conn, config, "")
+		id, err := m.handshake(ctx, conn, config, "", m.timing.handshake)
 		if err != nil {
 			m.log.report("peer not accepted", err, "address", conn.RemoteAddr())
 		}

@@ -24,6 +24,7 @@ var (
 	errReplaced  = errors.New("newer processes hold the same key")
 	errUnwanted  = errors.New("the peer is no longer wanted")
 	errSilent    = errors.New("the peer does not answer")
+	errMute      = errors.New("the handshake stands still")
 	errClosed    = errors.New("this node is stopping")
 )
 

@@ -4,23 +4,19 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"syscall"
 	"time"
 
 	"harbor/chain"
-	"harbor/internal/sockopt"
 )
 
 const (
 	// secondDialDelay is the head start of the side that dials first. It is short because a restarted
 	// node's peers are deep in their back-off, so all its links depend on its own dials.
 	secondDialDelay = 25 * time.Millisecond
-	// maxArrivalWait bounds how long a dial waits for a connection that claims to come from its target.
-	maxArrivalWait = 2 * time.Second
-	// connectTimeout is just past the kernel's second try, so that a region which returns is found within a second.
-	connectTimeout = 1500 * time.Millisecond
+	// A dial waits for a connection that claims to come from its target: for arrivalWait, and as long as a handshake takes on that path.
+	arrivalWait = 2 * time.Second
 	// maxYields is how often in a row a dial gives way to another connection. That one may be
 	// hanging on an old address, or be a lie.
 	maxYields = 3
@@ -49,6 +45,8 @@ type target struct {
 	yields  int
 	// silences counts the handshakes in a row that have run out of time.
 	silences int
+	// lag is that of the last connection's path.
+	lag time.Duration
 }
 
 // Want replaces the processes to stay linked to. A target is served by any link, inbound too, with
@@ -94,7 +92,7 @@ func (m *Mesh) lacks(t *target) bool {
 // pursue dials a target until it has a link or is no longer wanted.
 func (m *Mesh) pursue(t *target) {
 	if time.Since(t.lastTry) > steadyAfter {
-		t.backOff, t.yields = 0, 0
+		t.backOff, t.yields, t.lag = 0, 0, 0
 	}
 	if m.mayBeDialledBy(t) && !dialsFirst(keyTag(m.self.keys), tagOf(t.Key)) {
 		pause(t.ctx, secondDialDelay, nil)
@@ -105,7 +103,7 @@ func (m *Mesh) pursue(t *target) {
 		a := m.arrivalFrom(t)
 		m.mu.Unlock()
 		if a != nil {
-			pause(t.ctx, maxArrivalWait, a.done)
+			pause(t.ctx, arrivalWait+2*t.lag, a.done)
 		}
 		if !m.keepsPursuing(t) {
 			return
@@ -118,7 +116,7 @@ func (m *Mesh) pursue(t *target) {
 		t.lastTry = time.Now()
 		t.backOff = min(max(t.backOff*backOffGrowth, firstBackOff), maxBackOff)
 		// A try that went unanswered has been a wait in itself.
-		if t.lastTry.Sub(began) >= connectTimeout {
+		if t.lastTry.Sub(began) >= longestLag {
 			t.backOff = maxBackOff / 4
 		}
 		if errors.Is(err, syscall.ECONNREFUSED) && m.mayBeDialledBy(t) {
@@ -159,11 +157,12 @@ func (m *Mesh) arrivalFrom(t *target) *arrival {
 }
 
 func (m *Mesh) dial(t *target) error {
-	m.counters.dials.Add(1)
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: sockopt.SharePort}
-	conn, addresses, err := sockopt.DialInTurn(t.ctx, &dialer, "tcp", t.Address, t.silences)
+	conn, addresses, err := m.connect(t)
 	if err != nil {
 		return err
+	}
+	if raw, err := conn.SyscallConn(); err == nil {
+		t.lag = lagOf(raw)
 	}
 	insists := t.yields >= maxYields || !m.mayBeDialledBy(t)
 	t.yields++
@@ -185,14 +184,12 @@ func (m *Mesh) dial(t *target) error {
 	// A name may also stand for a standby host, so at first none of its addresses gets the whole time.
 	patience := m.timing.handshake
 	if t.silences < addresses-1 {
-		patience = connectTimeout
+		patience = m.timing.connect
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, patience)
-	defer cancel()
-	id, err := m.handshake(ctx, conn.(*net.TCPConn), config, t.Address)
+	id, err := m.handshake(t.ctx, conn, config, t.Address, patience+t.lag)
 	if err == nil {
 		t.yields, t.silences = 0, 0
-	} else if ctx.Err() != nil {
+	} else if errors.Is(err, errMute) {
 		t.silences++
 	}
 	m.mu.Lock()

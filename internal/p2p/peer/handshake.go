@@ -2,8 +2,10 @@ package peer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,22 +17,30 @@ var verdicts = []error{nil, errDuplicate, errCrowded, errBlocked, errDropped, er
 
 // handshake turns a connection into a link, or closes it. dialled is empty for an inbound one. The
 // other side's ID is returned once it is known to be a process of this ledger, also if the connection is then refused.
-func (m *Mesh) handshake(ctx context.Context, conn *net.TCPConn, config *tls.Config, dialled string) (ID, error) {
-	ctx, cancel := context.WithTimeout(ctx, m.timing.handshake)
-	defer cancel()
+func (m *Mesh) handshake(ctx context.Context, conn *net.TCPConn, config *tls.Config, dialled string, patience time.Duration) (ID, error) {
+	socket, err := newSocket(conn, &m.counters)
+	if err != nil {
+		return ID{}, errors.Join(err, conn.Close())
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	spare := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	m.workers.Go(func() {
+		awaitStandstill(ctx, socket, patience)
+		cancel(errMute)
+	})
 
-	l, err := m.greet(conn, config, dialled)
+	l, err := m.greet(socket, config, dialled)
 	if dialled != "" {
 		m.noteGreeting(dialled, err)
 	}
 	if err != nil {
 		_ = conn.Close() // err says more
-		return ID{}, err
+		return ID{}, cmp.Or(context.Cause(ctx), err)
 	}
 	if err = m.agree(ctx, l); err != nil {
 		_ = conn.Close()
-		return l.id, err
+		return l.id, cmp.Or(context.Cause(ctx), err)
 	}
 	spare() // if it comes too late, the link ends at its first read
 	l.socket.open(l.payForRead)
@@ -38,12 +48,22 @@ func (m *Mesh) handshake(ctx context.Context, conn *net.TCPConn, config *tls.Con
 	return l.id, nil
 }
 
-// greet runs TLS and exchanges hellos.
-func (m *Mesh) greet(conn *net.TCPConn, config *tls.Config, dialled string) (*link, error) {
-	socket, err := newSocket(conn, &m.counters)
-	if err != nil {
-		return nil, err
+// mostSpans bounds how often a handshake is given its time again.
+const mostSpans = 6
+
+// awaitStandstill returns once a span has brought nothing from a peer whose machine has all that it was sent. A handshake
+// that is merely slow goes on, since to begin again would add to the queue that it waits in.
+func awaitStandstill(ctx context.Context, s *socket, span time.Duration) {
+	for range mostSpans {
+		pause(ctx, span, nil)
+		if ctx.Err() != nil || !s.hasGreeted.Swap(false) && !isInFlight(s.raw) {
+			return
+		}
 	}
+}
+
+// greet runs TLS and exchanges hellos.
+func (m *Mesh) greet(socket *socket, config *tls.Config, dialled string) (_ *link, err error) {
 	side := tls.Server
 	if dialled != "" {
 		side = tls.Client

@@ -41,6 +41,8 @@ func (m *Mesh) lodgerFor(ctx context.Context, conn *net.TCPConn) string {
 	if len(lodgers) == 0 {
 		return ""
 	}
+	ctx, cancel := context.WithTimeout(ctx, m.timing.handshake)
+	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	found := addressee.FindSubmatch(peekRecord(conn))
 	if found == nil {
@@ -75,7 +77,7 @@ func (m *Mesh) passOn(conn *net.TCPConn, address string) {
 	if int(m.passedOn.Add(1)) > budget.FileShare(maxPassedOn) {
 		return
 	}
-	lodger, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(m.ctx, "tcp", address)
+	lodger, err := (&net.Dialer{Timeout: m.timing.connect}).DialContext(m.ctx, "tcp", address)
 	if err != nil {
 		return
 	}

@@ -13,6 +13,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/budget"
+	"harbor/internal/sockopt"
 )
 
 // An ID names a process. It is the public half of a TLS key that is drawn at random at each start.
@@ -69,6 +70,7 @@ type Mesh struct {
 	listener *net.TCPListener
 	log      *quietLog
 	counters counters
+	dialTCP  func(_ context.Context, _ *net.Dialer, network, address string, silent int) (_ net.Conn, addresses int, _ error)
 	// passedOn counts the connections to lodgers.
 	passedOn atomic.Int32
 
@@ -91,14 +93,17 @@ type Mesh struct {
 // timing holds the periods that a mesh works by.
 type timing struct {
 	sweep     time.Duration // between two looks at every link's health
-	handshake time.Duration // from a TCP connection to a link, at most
+	connect   time.Duration // for a quick try at a TCP connection
+	handshake time.Duration // for which a handshake may stand still
 	shun      time.Duration // for which a dropped peer is refused
 	ping      time.Duration // what a ping or a pong is charged, which allows 10 a second
 }
 
 const sweepEvery = 2 * time.Second
 
-var defaultTiming = timing{sweep: sweepEvery, handshake: 10 * time.Second, shun: 5 * time.Second, ping: 200 * time.Microsecond}
+var defaultTiming = timing{
+	sweep: sweepEvery, connect: connectTimeout, handshake: 10 * time.Second, shun: 5 * time.Second, ping: 200 * time.Microsecond,
+}
 
 // Start draws an ID and begins to listen. Call Know at once: until then every peer is a stranger.
 func Start(config Config) (*Mesh, error) { return start(config, defaultTiming) }
@@ -115,7 +120,7 @@ func start(config Config, timing timing) (*Mesh, error) {
 		return nil, err
 	}
 	m := &Mesh{
-		config: config, timing: timing, self: self, log: newQuietLog(config.Log),
+		config: config, timing: timing, self: self, log: newQuietLog(config.Log), dialTCP: sockopt.DialInTurn,
 		roster: newRoster(), targets: map[Target]*target{}, mismatches: map[string]mismatch{},
 		strangersTime: budget.NewThrottle(strangersCores), handshakesTime: budget.NewThrottle(strangersCores),
 	}

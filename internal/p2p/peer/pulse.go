@@ -25,6 +25,8 @@ const (
 	fewLinks   = 30
 	// roundTripSamples is how many of the latest round trips the estimate is the least of.
 	roundTripSamples = 4
+	// longestLag bounds what any wait allows for a slow path, which a peer can feign.
+	longestLag = 30 * time.Second
 )
 
 // A pulse tracks whether a link's peer is alive, and how far away it is.
@@ -37,6 +39,7 @@ type pulse struct {
 	unanswered int           // sweeps in a row that found a message unanswered
 	silent     int           // sweeps since a ping after which nothing was heard, from 1; otherwise 0
 	cut        int           // sweeps in a row that found sent bytes unacknowledged
+	grace      int           // sweeps that the path's lag adds to answerSweeps and cutSweeps
 	rest       int           // sweeps to go until a routine ping; the first comes at once, to better the handshake's sample
 	restAtMost int           // the mean of the last rest
 	resendGap  time.Duration // the longest that TCP has been told to wait between two tries
@@ -68,7 +71,7 @@ func (p *pulse) sweep(links int) (ping, dead bool) {
 	}
 	if p.silent > 0 {
 		p.silent++
-		return false, p.silent > answerSweeps
+		return false, p.silent > answerSweeps+p.grace
 	}
 	if p.expects.Load() {
 		p.unanswered++
@@ -141,6 +144,13 @@ func (p *pulse) roundTrip() time.Duration {
 	return slices.Min(p.samples)
 }
 
+// fitPath is for the sweep. To end a link that is only slow would add a handshake to the queue that it waits in.
+func (l *link) fitPath() {
+	// The kernel knows of a new queue sooner, and pings also see past a proxy.
+	lag := max(lagOf(l.socket.raw), l.pulse.roundTrip())
+	l.pulse.grace = int(2 * min(lag, longestLag) / sweepEvery)
+}
+
 // isCut is for the sweep. Loopback is never cut: its acknowledgements fail only on an overloaded machine,
 // which new handshakes would swamp.
 func (l *link) isCut() bool {
@@ -151,7 +161,7 @@ func (l *link) isCut() bool {
 	if l.pulse.cut++; !isUnacknowledged(l.socket.raw, l.mesh.timing.sweep/2) {
 		l.pulse.cut = 0
 	}
-	return l.pulse.cut > cutSweeps
+	return l.pulse.cut > cutSweeps+l.pulse.grace
 }
 
 // excuse spares a peer the ping that follows an unanswered message, if its machine has that and the process is known to run.
@@ -183,7 +193,7 @@ func (m *Mesh) sweepAll() {
 		links = slices.AppendSeq(links[:0], maps.Values(m.roster.links))
 		m.mu.Unlock()
 		for _, l := range links {
-			if len(links) > fewLinks {
+			if l.fitPath(); len(links) > fewLinks {
 				l.excuse()
 			}
 			if ping, dead := l.pulse.sweep(len(links)); dead || l.isCut() {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,6 +32,8 @@ type socket struct {
 	raw      syscall.RawConn
 	counters *counters
 	isOpen   bool
+	// hasGreeted is set by each read of the handshake.
+	hasGreeted atomic.Bool
 	// onRead hears of each read of an open socket, and may wait.
 	onRead func(count int)
 
@@ -78,6 +81,7 @@ func (s *socket) interrupt() {
 
 func (s *socket) Read(into []byte) (int, error) {
 	if !s.isOpen {
+		defer s.hasGreeted.Store(true)
 		return s.TCPConn.Read(into)
 	}
 	s.reading.into = into

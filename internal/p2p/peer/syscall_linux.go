@@ -17,15 +17,24 @@ func isUnacknowledged(raw syscall.RawConn, span time.Duration) bool {
 	return info != nil && (info.Retransmits > 0 || info.Probes > 0) && int64(info.Last_ack_recv) >= span.Milliseconds()
 }
 
+// isInFlight reports whether anything that was sent has yet to be acknowledged.
+func isInFlight(raw syscall.RawConn) bool {
+	info := tcpInfo(raw)
+	return info != nil && info.Unacked > 0
+}
+
+// lagOf is how long the path may take over a round trip, with its queues as they have lately been. The peer's process has no part in it.
+func lagOf(raw syscall.RawConn) time.Duration {
+	if info := tcpInfo(raw); info != nil {
+		return min(time.Duration(info.Rtt+4*info.Rttvar)*time.Microsecond, longestLag)
+	}
+	return 0
+}
+
 // limitResendGap keeps TCP from doubling its wait between tries past a second, or twice what the path needs. A link would
 // otherwise stay silent after a cut for as long again as that has lasted. gap is the limit that is in force.
 func limitResendGap(raw syscall.RawConn, gap *time.Duration) {
-	info := tcpInfo(raw)
-	if info == nil {
-		return
-	}
-	needed := time.Duration(info.Rtt+4*info.Rttvar) * time.Microsecond
-	if limit := (2 * needed).Truncate(time.Second) + time.Second; limit != *gap {
+	if limit := (2 * lagOf(raw)).Truncate(time.Second) + time.Second; limit != *gap {
 		*gap = limit
 		_ = sockopt.Set(raw, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(limit.Milliseconds())) // Before Linux 6.15, carriers bridge the wait.
 	}
