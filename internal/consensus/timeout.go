@@ -21,11 +21,12 @@ const (
 // wait is how long the current round waits for what is overdue. It grows by half with each round, so
 // that some round is long enough however slow the network has become.
 func (r *Rules) wait() time.Duration {
-	wait := r.Patience
-	for round := uint32(0); round < r.round && wait < maxWait; round++ {
+	// The patience goes past a third of maxWait only where answers have been seen to take that long.
+	wait, longest := r.Patience, max(maxWait, 3*r.Patience)
+	for round := uint32(0); round < r.round && wait < longest; round++ {
 		wait += wait / 2
 	}
-	return min(wait, maxWait)
+	return min(wait, longest)
 }
 
 // SkipTook is how long this validator has waited for half of the power to join its skip, or 0. That takes one

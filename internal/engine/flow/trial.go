@@ -35,7 +35,7 @@ func (w *Window) Time(burst []outbox.Letter) []outbox.Letter {
 func (w *Window) needsBareTrial(now time.Duration) bool {
 	const turns = 4
 	u, self := &w.uplink, w.Peers.Self()
-	return self >= 0 && (u.isWidening || int(now/w.Pace.Period())%turns == self%turns) &&
+	return self >= 0 && !w.Pace.IsQueued() && (u.isWidening || int(now/w.Pace.Period())%turns == self%turns) &&
 		(u.proven == 0 || u.isInDoubt && w.lastBytes >= leastBlockBytes && w.Peers.IsLarge(self))
 }
 

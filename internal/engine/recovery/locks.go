@@ -24,11 +24,11 @@ type lockQuestion struct {
 // its lock before its reply, if the question shows that this node lacks it.
 func (r *Recovery) WantLocks(h *height.Height, alarm *pace.Alarm) (ask peerset.Audience) {
 	seats := r.Seat.AwaitedLocks(h)
-	if len(seats) == 0 || r.asked.position == h.Round.Position && !alarm.Reached(r.asked.at+pace.AskEvery) {
+	if len(seats) == 0 || r.asked.position == h.Round.Position && !alarm.Reached(r.asked.at+r.Pace.AskGap()) {
 		return nil
 	}
 	r.asked = lockQuestion{h.Round.Position, alarm.Now}
-	alarm.Set(alarm.Now + pace.AskEvery)
+	alarm.Set(alarm.Now + r.Pace.AskGap())
 	for _, seat := range seats {
 		ask = append(ask, r.Peers.ToSeat(seat)...)
 	}

@@ -64,15 +64,15 @@ func (r *Recovery) CallRoll(h *height.Height, alarm *pace.Alarm) {
 	r.callTwin(h, alarm.Now)
 	c, members := &r.rollCall, h.Set.Members()
 	locks := r.Seat.AwaitedLocks(h)
-	if !r.Seat.TakesPart(h) || r.Seat.MaySign(h) && len(locks) == 0 || !alarm.Reached(c.calledAt+pace.AskEvery) {
+	if !r.Seat.TakesPart(h) || r.Seat.MaySign(h) && len(locks) == 0 || !alarm.Reached(c.calledAt+r.Pace.AskGap()) {
 		return
 	}
 	c.calledAt = alarm.Now
-	alarm.Set(alarm.Now + pace.AskEvery)
+	alarm.Set(alarm.Now + r.Pace.AskGap())
 	if r.isStillLinking(h, alarm.Now) {
 		return
 	}
-	for _, carrier := range r.Peers.Spread(callsAtOnce, func(*peerset.Peer) bool { return true }) {
+	for _, carrier := range r.Peers.Spread(r.Pace.Few(callsAtOnce), func(*peerset.Peer) bool { return true }) {
 		call := &wire.Call{Nonce: r.Nonce}
 		for left := len(members); left > 0 && len(call.Onward) < wire.MaxOnward; left-- {
 			c.next = (c.next + 1) % len(members)

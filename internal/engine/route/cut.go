@@ -124,7 +124,7 @@ func (r *Router) CarrySkip(h *height.Height) {
 	needsNoCarrier := func(seat int) bool { return h.IsAbsent(seat) && !h.Round.Stuck || !r.Peers.IsPathBroken(seat) }
 	if beyond := slices.DeleteFunc(h.ComingLeaders(), needsNoCarrier); len(beyond) > 0 {
 		vote, _ := h.Tally.Vote(h.Skip(), h.Self)
-		few := carry.Candidates(r.Peers, carry.AskedAtOnce, func(p *peerset.Peer) bool { return !slices.Contains(beyond, p.Seat) })
+		few := carry.Candidates(r.Peers, r.Pace.Few(carry.AskedAtOnce), func(p *peerset.Peer) bool { return !slices.Contains(beyond, p.Seat) })
 		r.sendOnward(h, peerset.To(few...), &wire.Vote{Vote: vote}, beyond)
 	}
 }

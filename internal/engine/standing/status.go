@@ -53,6 +53,11 @@ func (w *Watcher) sendStatus(h *height.Height, to peerset.Audience, ask bool) {
 		First: w.Blocks.First(), Final: w.Blocks.Last(), Snapshots: w.Snapshots.Offered(),
 	}
 	w.Out.Send(outbox.Control, to, &wire.Message{Status: status})
+	for _, id := range to {
+		if p := w.Peers.ByID(id); ask && p != nil {
+			w.answers.onQuestion(p, w.Uptime())
+		}
+	}
 }
 
 // OnStatus records where a peer says that it stands, and reports whether that is the link's first status.
@@ -70,6 +75,7 @@ func (w *Watcher) OnStatus(h *height.Height, p *peerset.Peer, status *wire.Statu
 	// No Lost precedes a question, so it vouches for nothing.
 	if !status.Ask {
 		w.Recovery.OnReply(p, status)
+		w.answers.onAnswer(p, h.Set.Len(), w.Uptime())
 	}
 	w.Peers.SetTrails(p, trailsInTurns(status.Position.Height, h.Number, w.Pace.BlocksPerTurn()))
 	w.Sync.OnStatus(p.ID, status, w.Sync.PowerOf(h.Parent, p.Keys))

@@ -178,8 +178,9 @@ func (t *Touch) Watch(height uint64, alarm *pace.Alarm) []*peerset.Peer {
 		t.begunAt, t.open, t.asked, t.answered, t.waves, suits = alarm.Now, true, 0, 0, 0, func(*peerset.Peer) bool { return true }
 	}
 	// Those who owe an answer come last. Where many are frozen, a wave of mostly those would pass for a cut.
-	if t.wave = t.Peers.Spread(AskedAtOnce, func(p *peerset.Peer) bool { return p.OwesSince == 0 && suits(p) }); len(t.wave) == 0 {
-		t.wave = t.Peers.Spread(AskedAtOnce, suits)
+	few := t.Pace.Few(AskedAtOnce)
+	if t.wave = t.Peers.Spread(few, func(p *peerset.Peer) bool { return p.OwesSince == 0 && suits(p) }); len(t.wave) == 0 {
+		t.wave = t.Peers.Spread(few, suits)
 	}
 	t.judgeAt = alarm.Now + t.farthest() + t.Pace.Patience()/2
 	for _, p := range t.wave {
@@ -282,7 +283,7 @@ func (t *Touch) Unheard(due, now time.Duration) []*peerset.Peer {
 	slices.SortStableFunc(unheard, func(a, b *peerset.Peer) int {
 		return cmp.Or(cmp.Compare(max(metAt(a), due), max(metAt(b), due)), cmp.Compare(turnOf(a), turnOf(b)))
 	})
-	unheard = unheard[:min(len(unheard), AskedAtOnce)]
+	unheard = unheard[:min(len(unheard), t.Pace.Few(AskedAtOnce))]
 	for _, p := range unheard {
 		p.PolledAt, p.OwesSince = now, cmp.Or(p.OwesSince, now)
 	}

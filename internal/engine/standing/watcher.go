@@ -21,9 +21,10 @@ import (
 // its Claims say that it has caught up, it is in Touch, and its Proof has not run out.
 type Watcher struct {
 	Config
-	claims Claims
-	touch  Touch
-	proof  Proof
+	claims  Claims
+	touch   Touch
+	proof   Proof
+	answers answerTimer
 	// company is kept only by a host that takes shifts.
 	company company
 
@@ -185,6 +186,7 @@ func (w *Watcher) isReplaying(h *height.Height) bool {
 
 // Inquire returns the peers whom the node must ask where they stand, since a certificate is overdue.
 func (w *Watcher) Inquire(h *height.Height, alarm *pace.Alarm) peerset.Audience {
+	w.Pace.SetAnswerTime(w.answers.current(alarm.Now))
 	return peerset.To(w.touch.Watch(h.Number, alarm)...)
 }
 

@@ -203,7 +203,7 @@ func (v *Voter) skip(h *height.Height) {
 func (v *Voter) repeat(h *height.Height) {
 	h.Round.Stuck = true
 	v.OnStuck(h)
-	few := peerset.To(v.Peers.Spread(standing.AskedAtOnce, func(*peerset.Peer) bool { return true })...)
+	few := peerset.To(v.Peers.Spread(v.Pace.Few(standing.AskedAtOnce), func(*peerset.Peer) bool { return true })...)
 	collectors := slices.DeleteFunc(v.Router.SkipAudience(h), func(id peer.ID) bool { return slices.Contains(few, id) })
 	v.Standing.Ask(h, few)
 	v.sign(h, h.Skip(), func(vote chain.Vote) {

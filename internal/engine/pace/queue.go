@@ -1,0 +1,23 @@
+package pace
+
+import "time"
+
+// This file keeps lateness from making more traffic. Where the validators share a full link, their own questions and
+// the answers to them are the queue, and would keep the ledger stalled.
+
+// mostQueue bounds what any wait allows for.
+const mostQueue = 3 * GiveUpAfter
+
+// SetAnswerTime takes how long even the quicker peers take over an answer, or 0 if that is not known.
+func (p *Pace) SetAnswerTime(took time.Duration) { p.queue = min(max(took-LongestTrip, 0), mostQueue) }
+
+// IsQueued reports whether answers are later than distance can make them.
+func (p *Pace) IsQueued() bool { return p.queue > 0 }
+
+// Few is how many peers to ask at a time, in place of so many. No more questions are then on their way than on a sound path.
+func (p *Pace) Few(peers int) int {
+	return max(int(time.Duration(peers)*LongestTrip/(LongestTrip+p.queue)), 1)
+}
+
+// AskGap is AskEvery for a question that cannot go to fewer peers. It outlasts the answers, even through a carrier.
+func (p *Pace) AskGap() time.Duration { return max(AskEvery, 4*p.queue) }
