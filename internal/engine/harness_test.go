@@ -85,6 +85,8 @@ type member struct {
 	// paused is the uptime until which it has asked not to read from a peer.
 	paused map[peer.ID]time.Duration
 	work   trace.Work
+	// arriving, if set, reports whether a letter from another member is partly here.
+	arriving func(from int) bool
 	// While slow is set, jobs wait in held.
 	slow bool
 	held []func()
@@ -212,6 +214,8 @@ func (*member) Know([]chain.PublicKey)            {}
 func (m *member) Pause(id peer.ID, span time.Duration) { m.paused[id] = m.cluster.now + span }
 
 func (m *member) IsStalled(id peer.ID) bool { return m.cluster.stalled[[2]int{m.index, int(id[0])}] }
+
+func (m *member) IsArriving(id peer.ID) bool { return m.arriving != nil && m.arriving(int(id[0])) }
 
 func (m *member) RoundTrip(id peer.ID) time.Duration {
 	if slices.Contains(m.far, int(id[0])) {

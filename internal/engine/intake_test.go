@@ -55,6 +55,7 @@ func (*leader) WakeAt(time.Duration)                   {}
 func (*leader) Send(peer.ID, []byte)                   {}
 func (*leader) SendBulk(peer.ID, []byte)               {}
 func (*leader) Queued(peer.ID) int                     { return 0 }
+func (*leader) IsArriving(peer.ID) bool                { return false }
 func (*leader) IsStalled(peer.ID) bool                 { return false }
 func (*leader) Pause(peer.ID, time.Duration)           {}
 func (*leader) Drop(peer.ID)                           {}

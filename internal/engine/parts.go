@@ -111,7 +111,7 @@ func (e *Engine) assemble() {
 	}
 	e.ahead = &ahead.Blocks{Env: env, New: e.rounds.NewBlock}
 	e.rounds.Ahead = e.ahead
-	e.link = &thinlink.Link{Env: env, Rider: rider, IsFollower: e.seat.IsFollower()}
+	e.link = &thinlink.Link{IsArriving: e.config.Network.IsArriving, Env: env, Rider: rider, IsFollower: e.seat.IsFollower()}
 	e.resolver = &resolve.Resolver{
 		Env: env, Seat: e.seat, Blocks: e.blocks, Sync: e.sync, Rider: rider, Window: e.window, Link: e.link, Dialer: e.dialer,
 		Server: &catchup.Server{

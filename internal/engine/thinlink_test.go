@@ -86,6 +86,7 @@ func (m *member) shareLink(span time.Duration, rate int, afterEach func()) (byte
 		}
 		return l.to == m.index
 	}
+	m.arriving = func(from int) bool { return arrived[from] > 0 }
 	waits := func(queue []letter) bool { return len(queue) > 0 }
 	for end, from := c.now+span, 0; c.now < end; afterEach() {
 		c.pass(tick)
@@ -99,7 +100,7 @@ func (m *member) shareLink(span time.Duration, rate int, afterEach func()) (byte
 			}
 		}
 	}
-	c.loses = nil
+	c.loses, m.arriving = nil, nil
 	m.read(slices.Concat(queues...), func() {})
 	return bytes
 }

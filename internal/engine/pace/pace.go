@@ -61,8 +61,8 @@ type Pace struct {
 	usual time.Duration
 	// lag is what a block would take if every node were as late as this one has lately been, as of wokeAt.
 	lag, wokeAt time.Duration
-	// queue is how much longer than any distance explains the peers' answers have lately taken.
-	queue time.Duration
+	// queue is how much longer than any distance explains the peers' answers have lately taken, and likelyQueue a quicker guess at that.
+	queue, likelyQueue time.Duration
 	quick
 }
 
@@ -102,7 +102,9 @@ func (p *Pace) Period() time.Duration { return max(p.interval, min(p.usual, Long
 
 // Patience is how long to wait for what is overdue. A network that is slow as a whole waits longer,
 // since skipping rounds would only add to its load.
-func (p *Pace) Patience() time.Duration { return max(p.LedgersPatience(), p.lag, 2*p.queue, p.quickPatience()) }
+func (p *Pace) Patience() time.Duration {
+	return max(p.LedgersPatience(), p.lag, 2*p.queue, p.quickPatience())
+}
 
 // LedgersPatience leaves out this node's own lateness, which is no reason to take old news for fresh.
 func (p *Pace) LedgersPatience() time.Duration {
@@ -111,7 +113,9 @@ func (p *Pace) LedgersPatience() time.Duration {
 
 // Retry is how long to wait for a helper before turning to another. It hardly grows with the patience,
 // or helpers that withhold would make blocks slow, and slow blocks make their withholding dearer.
-func (p *Pace) Retry() time.Duration { return min(p.Patience(), max(leastPatience*3/2, p.lag, 2*p.queue)) }
+func (p *Pace) Retry() time.Duration {
+	return min(p.Patience(), max(leastPatience*3/2, p.lag, 2*p.queue))
+}
 
 // BacklogAfter is the wait from which a pooled transaction gives way to fresh ones. One that only a skipped
 // round or two have held up keeps its place.

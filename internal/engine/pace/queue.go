@@ -8,15 +8,18 @@ import "time"
 // mostQueue bounds what any wait allows for.
 const mostQueue = 3 * GiveUpAfter
 
-// SetAnswerTime takes how long even the quicker peers take over an answer, or 0 if that is not known.
-func (p *Pace) SetAnswerTime(took time.Duration) { p.queue = min(max(took-LongestTrip, 0), mostQueue) }
+// SetAnswerTimes takes how long even the quicker peers take over an answer, or 0 if that is not known. Waits grow only
+// by what is sure. To ask fewer peers costs little if it was a mistake, and cannot wait for the proof.
+func (p *Pace) SetAnswerTimes(sure, likely time.Duration) {
+	p.queue, p.likelyQueue = min(max(sure-LongestTrip, 0), mostQueue), max(likely-LongestTrip, 0)
+}
 
 // IsQueued reports whether answers are later than distance can make them.
 func (p *Pace) IsQueued() bool { return p.queue > 0 }
 
 // Few is how many peers to ask at a time, in place of so many. No more questions are then on their way than on a sound path.
 func (p *Pace) Few(peers int) int {
-	return max(int(time.Duration(peers)*LongestTrip/(LongestTrip+p.queue)), 1)
+	return max(int(time.Duration(peers)*LongestTrip/(LongestTrip+p.likelyQueue)), 1)
 }
 
 // AskGap is AskEvery for a question that cannot go to fewer peers. It outlasts the answers, even through a carrier.

@@ -94,8 +94,8 @@ func (s *Search) Advance(alarm *pace.Alarm) Found {
 		s.Link.OnAskedInVain(h)
 	}
 	s.Link.Weigh(h, alarm)
-	awaitsParts := s.Link.AwaitsParts(h, alarm)
-	if !h.IsHistory() && !s.Link.IsThin(h) {
+	awaitsParts := s.Link.AwaitsParts(h, alarm) || s.Link.IsBringing(h, alarm)
+	if !h.IsHistory() && !s.Link.IsThin(h) && !awaitsParts {
 		s.byHashOrShards(alarm)
 	}
 	return s.byHeight(s.hold(awaitsParts), alarm)

@@ -32,17 +32,28 @@ func (r *Router) OnStatus(h *height.Height, p *peerset.Peer, status *wire.Status
 	}
 }
 
-// briefers is about how many members send their certificates to one that is making its links.
-const briefers = 16
+const (
+	// briefers is about how many members send their certificates to one that is making its links.
+	briefers = 16
+	// oneBrieferIn is the same for a question that goes to several peers of a larger set.
+	oneBrieferIn = 4
+)
 
 // briefs reports whether a status is answered with certificates. A validator that returns greets everyone and replies
 // to everyone, and would get each certificate twice from each. If its briefers fail it, any peer answers its next question.
+//
+// When a certificate is late, everyone asks several peers, and a copy from each would make the next one later still. So most
+// reply with their status alone. One that still lacks the certificate by then asks again, and that is always answered.
 func (r *Router) briefs(h *height.Height, p *peerset.Peer, status *wire.Status, isGreeting bool) bool {
-	if h.Self < 0 || status.Current || status.Ask && !isGreeting {
+	if h.Self < 0 {
 		return true
 	}
 	// Neighbours in the set often share a region, and keys are random.
-	return int(h.Member(h.Self).Key[0]^h.Member(p.Seat).Key[0])*h.Set.Len() < briefers<<8
+	lot := h.Member(h.Self).Key[0] ^ h.Member(p.Seat).Key[0]
+	if !status.Current && (!status.Ask || isGreeting) {
+		return int(lot)*h.Set.Len() < briefers<<8
+	}
+	return h.Set.Len() <= briefers || p.AsksAgain || (uint64(lot)+h.Number+uint64(h.Round.Round))%oneBrieferIn == 0
 }
 
 // Subscribe takes a vote with which a peer asks for certificates. One of a later round of h has no effect yet.
@@ -55,10 +66,8 @@ func (r *Router) Subscribe(h *height.Height, p *peerset.Peer, vote *chain.Vote) 
 		}
 	case vote.Round > h.Round.Round:
 	case vote.Kind == chain.KindSkip:
-		// A skip is repeated to one peer after another, with a status that asks for the lock.
-		if h.Round.Route.KeepQuestion(p); r.Affords(p, peerset.CostOfAnswer) {
-			r.sendCertificates(h, p, vote.Round, true)
-		}
+		// A skip is repeated to one peer after another, behind a status that asks for what there is already.
+		h.Round.Route.KeepQuestion(p)
 	case h.Round.Route.Subscribe(p):
 		r.sendCertificates(h, p, vote.Round, vote.Kind == chain.KindCommit)
 	}

@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"harbor/internal/consensus"
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/peerset"
@@ -72,13 +73,31 @@ func (w *Watcher) OnStatus(h *height.Height, p *peerset.Peer, status *wire.Statu
 	if p.StatusAt, p.LockedAt = w.Uptime(), 0; status.Locked > 0 {
 		p.LockedAt = status.Position.Height
 	}
+	at := consensus.LockReport{Position: status.Position, Locked: status.Locked}
 	// No Lost precedes a question, so it vouches for nothing.
-	if !status.Ask {
+	if p.AsksAgain = status.Ask && p.AskedFrom == at; status.Ask {
+		p.AskedFrom = at
+	} else {
 		w.Recovery.OnReply(p, status)
-		w.answers.onAnswer(p, h.Set.Len(), w.Uptime())
+		if w.answers.onAnswer(p, h.Set.Len(), w.Uptime()) && !isGreeting {
+			w.askAgain(h, p, status)
+		}
 	}
 	w.Peers.SetTrails(p, trailsInTurns(status.Position.Height, h.Number, w.Pace.BlocksPerTurn()))
 	w.Sync.OnStatus(p.ID, status, w.Sync.PowerOf(h.Parent, p.Keys))
 	w.Weigh(h)
 	return isGreeting
+}
+
+// askAgain follows an answer that shows a certificate which this node lacks, and that has come without it. One peer is asked at a time.
+func (w *Watcher) askAgain(h *height.Height, p *peerset.Peer, answer *wire.Status) {
+	own, theirs := w.Seat.Position(h), answer.Position
+	lacks := own.Before(theirs) && theirs.Height <= own.Height+1 || own.Height == theirs.Height && w.Seat.LockRank(h) < answer.Locked
+	if !lacks || h.Self < 0 || p.Seat < 0 || h.Final() != nil || p == w.askedAgain {
+		return
+	}
+	if last := w.askedAgain; last == nil || last.Questions == 0 || w.Uptime() > last.QuestionedAt+w.Pace.Retry() {
+		w.askedAgain = p
+		w.Ask(h, peerset.To(p))
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/part"
 	"harbor/internal/engine/peerset"
+	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
 )
 
@@ -36,6 +37,8 @@ const (
 type Link struct {
 	*part.Env
 	Rider *carry.Rider
+	// IsArriving reports whether a message of a peer is partly here.
+	IsArriving func(peer.ID) bool
 	// IsFollower means that the node is sent no parts in any case.
 	IsFollower bool
 
@@ -56,6 +59,7 @@ type Link struct {
 	gaveUpAt time.Duration
 	// partsFrom is the height from which the node has neither dropped parts nor asked to be spared them.
 	partsFrom uint64
+	busy      busy
 }
 
 // Count takes the size of a message that has come.
@@ -145,7 +149,7 @@ func (l *Link) Streaming(h *height.Height) uint64 {
 
 // AwaitsLeader reports whether a thin link has lately brought word from the leader, so that no carrier is needed.
 func (l *Link) AwaitsLeader(h *height.Height, alarm *pace.Alarm) bool {
-	return l.IsThin(h) && slices.ContainsFunc(l.Peers.At(h.Leader()), func(p *peerset.Peer) bool {
+	return l.IsBringing(h, alarm) || l.IsThin(h) && slices.ContainsFunc(l.Peers.At(h.Leader()), func(p *peerset.Peer) bool {
 		return !alarm.Reached(p.HeardAt + Patience)
 	})
 }

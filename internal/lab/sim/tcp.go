@@ -81,6 +81,12 @@ func (p *process) IsStalled(id peer.ID) bool {
 	return w.mesh.isCut(p.node, far) || w.mesh.isCut(far, p.node)
 }
 
+// IsArriving implements peerset.Network. Only on a thin link does a message take a while to come in.
+func (p *process) IsArriving(id peer.ID) bool {
+	e := p.endTo(id)
+	return e != nil && e.unreceived > 0
+}
+
 // resendAfter tries a stalled link at gaps that double, so a link may stay silent long after its cut has ended.
 func (e *end) resendAfter(wait, givesUpAt time.Duration) {
 	w := e.owner.world

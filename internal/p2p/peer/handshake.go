@@ -43,7 +43,7 @@ func (m *Mesh) handshake(ctx context.Context, conn *net.TCPConn, config *tls.Con
 		return l.id, cmp.Or(context.Cause(ctx), err)
 	}
 	spare() // if it comes too late, the link ends at its first read
-	l.socket.open(l.payForRead)
+	l.socket.open(l.onRead)
 	m.workers.Go(func() { m.serve(l) })
 	return l.id, nil
 }

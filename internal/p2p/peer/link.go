@@ -40,6 +40,8 @@ type link struct {
 	pulse    pulse
 	clock    atomic.Pointer[reading]
 	stranger atomic.Bool
+	// readAt is how long after greeted the newest bytes of an unfinished message came, or 0.
+	readAt atomic.Int64
 	// pause is how long the reader rests after the message that it is handling.
 	pause atomic.Int64
 
@@ -196,6 +198,11 @@ func (l *link) sealBatch() error {
 	return err
 }
 
+func (l *link) onRead(count int) {
+	l.readAt.Store(int64(time.Since(l.greeted)))
+	l.payForRead(count)
+}
+
 // receiveAll reads until the link ends, and returns why it did.
 func (l *link) receiveAll(handler Handler) error {
 	for {
@@ -206,7 +213,9 @@ func (l *link) receiveAll(handler Handler) error {
 		if err != nil {
 			return err
 		}
-		l.pulse.hear()
+		if l.pulse.hear(); l.frames.held.Load() == 0 {
+			l.readAt.Store(0)
+		}
 		switch {
 		case f.kind == kindPing:
 			l.pong(f.number)

@@ -196,6 +196,19 @@ func (m *Mesh) IsStalled(id ID) bool {
 	return l == nil || l.socket.unanswered.isStalled(l.socket.raw)
 }
 
+// arrivingGap is the longest between two packets of a message that is still coming, on a thin link that many share.
+const arrivingGap = 200 * time.Millisecond
+
+// IsArriving reports whether a message of id is partly here, and its bytes are still coming. That tells a full link from a silent peer.
+func (m *Mesh) IsArriving(id ID) bool {
+	l := m.link(id)
+	if l == nil {
+		return false
+	}
+	readAt := time.Duration(l.readAt.Load())
+	return readAt != 0 && time.Since(l.greeted) < readAt+arrivingGap
+}
+
 // Nearby is a difference between round trips that is too small to choose a peer by.
 const Nearby = 15 * time.Millisecond
 
