@@ -10,7 +10,6 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
@@ -36,8 +35,7 @@ func TestAValidatorCatchesUpOnALinkWithLittleToSpare(t *testing.T) {
 	for order := range uint64(leaderOrders) {
 		behind = append(behind, withoutSnapshots(t, 4, order).behindAfterCatchingUp())
 	}
-	require.LessOrEqual(t, slices.Min(behind), uint64(2), "it holds with no order of leaders")
-	knownbug.Expect(t, "thin-link-depends-on-leaders", func(t require.TestingT) { require.LessOrEqual(t, slices.Max(behind), uint64(2), behind) })
+	require.LessOrEqual(t, slices.Max(behind), uint64(2), behind)
 }
 
 // behindAfterCatchingUp gives a member that was away for 15 s a link of 1.3 times its need. It returns how far that
@@ -135,8 +133,7 @@ func TestAValidatorStaysLevelOnALinkThatItsPeersShare(t *testing.T) {
 		most, _ := withoutSnapshots(t, 4, order).onSharedLink(200, 150, 30*time.Second)
 		behind = append(behind, most)
 	}
-	require.LessOrEqual(t, slices.Min(behind), uint64(3), "it holds with no order of leaders")
-	knownbug.Expect(t, "thin-link-depends-on-leaders", func(t require.TestingT) { require.LessOrEqual(t, slices.Max(behind), uint64(3), behind) })
+	require.LessOrEqual(t, slices.Max(behind), uint64(3), behind)
 }
 
 // Among four a part comes whole, and among seven in shards.

@@ -84,8 +84,8 @@ func (e *Engine) tend(h *height.Height, alarm *pace.Alarm) {
 	}
 	e.standing.Prove(h, alarm)
 	e.deliveries.WatchTurn(h, e.standing.TakesDeliveries(h), e.window.Work(0), alarm)
-	e.standing.Ask(h, e.recovery.WantLocks(h, alarm))
-	e.standing.Ask(h, append(ask, e.standing.Poll(h, alarm)...))
+	e.standing.AskAgain(h, e.recovery.WantLocks(h, alarm))
+	e.standing.AskAgain(h, append(ask, e.standing.Poll(h, alarm)...))
 }
 
 // advancing makes the end of a job an event like any other.

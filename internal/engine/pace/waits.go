@@ -11,6 +11,8 @@ const (
 	AskEvery = time.Second
 	// AnswerWait is how long a sound peer may take over an answer, on a cold connection and a busy machine. A later one still counts.
 	AnswerWait = 2 * time.Second
+	// AskAgainAfter is how long a peer that has not answered is left alone.
+	AskAgainAfter = 7 * time.Second
 	// GiveUpAfter is the longest that anything which brings no result may hold up something else.
 	GiveUpAfter = 10 * time.Second
 )

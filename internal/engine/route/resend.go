@@ -43,17 +43,22 @@ const (
 // to everyone, and would get each certificate twice from each. If its briefers fail it, any peer answers its next question.
 //
 // When a certificate is late, everyone asks several peers, and a copy from each would make the next one later still. So most
-// reply with their status alone. One that still lacks the certificate by then asks again, and that is always answered.
+// reply with their status alone. One that still lacks the certificate by then asks one of them for it (OnWant).
 func (r *Router) briefs(h *height.Height, p *peerset.Peer, status *wire.Status, isGreeting bool) bool {
 	if h.Self < 0 {
 		return true
 	}
 	// Neighbours in the set often share a region, and keys are random.
-	lot := h.Member(h.Self).Key[0] ^ h.Member(p.Seat).Key[0]
+	lot := int(h.Member(h.Self).Key[0] ^ h.Member(p.Seat).Key[0])
 	if !status.Current && (!status.Ask || isGreeting) {
-		return int(lot)*h.Set.Len() < briefers<<8
+		return lot*h.Set.Len() < briefers<<8
 	}
-	return h.Set.Len() <= briefers || p.AsksAgain || (uint64(lot)+h.Number+uint64(h.Round.Round))%oneBrieferIn == 0
+	return isBriefedByAll(h, p) || (uint64(lot)+h.Number+uint64(h.Round.Round))%oneBrieferIn == 0
+}
+
+// isBriefedByAll holds where copies are few and small, and for release 0.4.0, which does not ask for what a status shows.
+func isBriefedByAll(h *height.Height, p *peerset.Peer) bool {
+	return h.Set.Len() <= peerset.FewMembers || p.Rules < chain.GuardedRules
 }
 
 // Subscribe takes a vote with which a peer asks for certificates. One of a later round of h has no effect yet.
@@ -66,10 +71,21 @@ func (r *Router) Subscribe(h *height.Height, p *peerset.Peer, vote *chain.Vote) 
 		}
 	case vote.Round > h.Round.Round:
 	case vote.Kind == chain.KindSkip:
-		// A skip is repeated to one peer after another, behind a status that asks for what there is already.
-		h.Round.Route.KeepQuestion(p)
+		// A skip is repeated to one peer after another, with a status that asks for the lock.
+		if h.Round.Route.KeepQuestion(p); isBriefedByAll(h, p) && r.Affords(p, peerset.CostOfAnswer) {
+			r.sendCertificates(h, p, vote.Round, true)
+		}
 	case h.Round.Route.Subscribe(p):
 		r.sendCertificates(h, p, vote.Round, vote.Kind == chain.KindCommit)
+	}
+}
+
+// OnWant answers a validator that knows this node to be further on at a height.
+func (r *Router) OnWant(h *height.Height, p *peerset.Peer, number uint64) {
+	if number != h.Number {
+		r.SendDecision(h, p, number)
+	} else if p.Seat >= 0 && r.Affords(p, peerset.CostOfAnswer) {
+		r.sendCertificates(h, p, 0, false)
 	}
 }
 

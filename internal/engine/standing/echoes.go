@@ -15,7 +15,7 @@ import (
 // once, so a peer is never sent an echo while its last could still be of use: a slow network gets its questions slowly.
 //
 // One who owes an answer may never give it. Others are asked in its place, and it is asked only if they are too few.
-func nextToEcho(peers *peerset.Set, wanted, now time.Duration, counts func(*peerset.Peer) bool) []*peerset.Peer {
+func nextToEcho(peers *peerset.Set, wanted, now, again time.Duration, counts func(*peerset.Peer) bool) []*peerset.Peer {
 	var ask, doubtful []*peerset.Peer
 	var power uint64
 	set := peers.Members()
@@ -40,7 +40,7 @@ func nextToEcho(peers *peerset.Set, wanted, now time.Duration, counts func(*peer
 		}
 	}
 	return slices.DeleteFunc(append(ask, doubtful...), func(p *peerset.Peer) bool {
-		return p.FreshAsOf > wanted || p.OwesEcho() && now < p.EchoAskedAt+proofLasts
+		return p.FreshAsOf > wanted || p.OwesEcho() && now < p.EchoAskedAt+again
 	})
 }
 

@@ -38,7 +38,7 @@ func (w *Watcher) CountReach(h *height.Height, own []chain.PublicKey) (reach shi
 				break
 			}
 			if p.OwesSince == 0 && now >= p.HeardAt+quietFor {
-				ask, p.PolledAt, p.OwesSince = append(ask, p), now, now
+				ask, p.OwesSince = append(ask, p), now
 			}
 			reach.Power, reach.Age = reach.Power+member.Power, max(reach.Age, uint32((now-p.HeardAt)/shift.BeatEvery))
 			break

@@ -1,7 +1,6 @@
 package standing
 
 import (
-	"harbor/internal/consensus"
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/peerset"
@@ -10,6 +9,11 @@ import (
 
 // Ask sends peers the node's status, and asks for theirs and for whatever it lacks.
 func (w *Watcher) Ask(h *height.Height, to peerset.Audience) { w.sendStatus(h, to, true) }
+
+// AskAgain is Ask for a question that a timer repeats.
+func (w *Watcher) AskAgain(h *height.Height, to peerset.Audience) {
+	w.Ask(h, peerset.Unoccupied(w.Peers, to, w.Pace, w.Uptime()))
+}
 
 // Announce sends a status that nobody asked for. Under R4 it is a question, since that vouches for nothing.
 func (w *Watcher) Announce(h *height.Height, to peerset.Audience) {
@@ -56,7 +60,7 @@ func (w *Watcher) sendStatus(h *height.Height, to peerset.Audience, ask bool) {
 	w.Out.Send(outbox.Control, to, &wire.Message{Status: status})
 	for _, id := range to {
 		if p := w.Peers.ByID(id); ask && p != nil {
-			w.answers.onQuestion(p, w.Uptime())
+			p.OwesStatus, p.QuestionedAt = true, w.Uptime()
 		}
 	}
 }
@@ -73,15 +77,14 @@ func (w *Watcher) OnStatus(h *height.Height, p *peerset.Peer, status *wire.Statu
 	if p.StatusAt, p.LockedAt = w.Uptime(), 0; status.Locked > 0 {
 		p.LockedAt = status.Position.Height
 	}
-	at := consensus.LockReport{Position: status.Position, Locked: status.Locked}
 	// No Lost precedes a question, so it vouches for nothing.
-	if p.AsksAgain = status.Ask && p.AskedFrom == at; status.Ask {
-		p.AskedFrom = at
-	} else {
+	if !status.Ask {
 		w.Recovery.OnReply(p, status)
-		if w.answers.onAnswer(p, h.Set.Len(), w.Uptime()) && !isGreeting {
-			w.askAgain(h, p, status)
+		if p.OwesStatus && p.Seat >= 0 {
+			w.answers.onAnswer(p.QuestionedAt, h.Set.Len(), w.Uptime())
+			w.wantCertificate(h, p, status)
 		}
+		p.OwesStatus = false
 	}
 	w.Peers.SetTrails(p, trailsInTurns(status.Position.Height, h.Number, w.Pace.BlocksPerTurn()))
 	w.Sync.OnStatus(p.ID, status, w.Sync.PowerOf(h.Parent, p.Keys))
@@ -89,15 +92,15 @@ func (w *Watcher) OnStatus(h *height.Height, p *peerset.Peer, status *wire.Statu
 	return isGreeting
 }
 
-// askAgain follows an answer that shows a certificate which this node lacks, and that has come without it. One peer is asked at a time.
-func (w *Watcher) askAgain(h *height.Height, p *peerset.Peer, answer *wire.Status) {
+// wantCertificate follows an answer that shows a certificate which this node lacks, and that has come without it.
+// One peer is asked at a time.
+func (w *Watcher) wantCertificate(h *height.Height, p *peerset.Peer, answer *wire.Status) {
 	own, theirs := w.Seat.Position(h), answer.Position
-	lacks := own.Before(theirs) && theirs.Height <= own.Height+1 || own.Height == theirs.Height && w.Seat.LockRank(h) < answer.Locked
-	if !lacks || h.Self < 0 || p.Seat < 0 || h.Final() != nil || p == w.askedAgain {
+	lacks := own.Before(theirs) && theirs.Height <= h.Number+1 || theirs.Height == h.Number && w.Seat.LockRank(h) < answer.Locked
+	if !lacks || h.Set.Len() <= peerset.FewMembers || h.Self < 0 || h.Final() != nil || w.Uptime() < w.wantAt {
 		return
 	}
-	if last := w.askedAgain; last == nil || last.Questions == 0 || w.Uptime() > last.QuestionedAt+w.Pace.Retry() {
-		w.askedAgain = p
-		w.Ask(h, peerset.To(p))
-	}
+	// The next answer may come at once, and this one has taken as long as the certificate will.
+	w.wantAt = w.Uptime() + min(w.Uptime()-p.QuestionedAt, w.Pace.AskGap()) + w.Pace.Retry()/2
+	w.Out.Send(outbox.Control, peerset.To(p), &wire.Message{WantCandidate: &wire.WantCandidate{Height: h.Number}})
 }

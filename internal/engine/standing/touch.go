@@ -75,8 +75,8 @@ const (
 	longestStall = pace.AnswerWait
 	// youngHead is the age up to which a block shows by itself that the node is in touch.
 	youngHead = proofLasts - pace.AnswerWait
-	// pollEvery is how long a validator of a stalled ledger may go unheard before it is asked.
-	pollEvery = pace.GiveUpAfter - mostAskGaps*pace.AskEvery
+	// pollEvery is how long a validator of a stalled ledger may go unheard before it is asked. It is then known to be silent within GiveUpAfter.
+	pollEvery = pace.AskAgainAfter
 	// quickWaves is how many may follow each other without a pause.
 	quickWaves = 3
 )
@@ -275,7 +275,7 @@ func (t *Touch) Unheard(due, now time.Duration) []*peerset.Peer {
 	if !t.WholeSet || t.lost {
 		return nil
 	}
-	metAt := func(p *peerset.Peer) time.Duration { return max(p.HeardAt, p.AskedAt, p.PolledAt) }
+	metAt := func(p *peerset.Peer) time.Duration { return max(p.HeardAt, p.QuestionedAt) }
 	unheard := slices.DeleteFunc(slices.Clone(t.Peers.All()), func(p *peerset.Peer) bool { return p.Seat < 0 || metAt(p) >= max(due, now-pollEvery) })
 	// Among those unheard in this stall, each node starts after its own seat, so that not all ask the same.
 	seats := t.Peers.Members().Len()
@@ -285,7 +285,7 @@ func (t *Touch) Unheard(due, now time.Duration) []*peerset.Peer {
 	})
 	unheard = unheard[:min(len(unheard), t.Pace.Few(AskedAtOnce))]
 	for _, p := range unheard {
-		p.PolledAt, p.OwesSince = now, cmp.Or(p.OwesSince, now)
+		p.OwesSince = cmp.Or(p.OwesSince, now)
 	}
 	return unheard
 }

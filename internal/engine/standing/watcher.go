@@ -33,8 +33,8 @@ type Watcher struct {
 	caughtUp bool
 	// askedAt is when a peer was last asked why the head has not moved.
 	askedAt time.Duration
-	// askedAgain was last asked for a certificate that its answer had shown.
-	askedAgain *peerset.Peer
+	// wantAt is when a peer may next be asked for a certificate that its answer shows.
+	wantAt time.Duration
 	// owed are the echoes that wait to be returned, at most one of each peer.
 	owed []*owedEcho
 	// currentUntil is an uptime, so that a node which has been frozen is not current as it wakes.
@@ -119,7 +119,7 @@ func (w *Watcher) TakesDeliveries(h *height.Height) bool {
 func (w *Watcher) OnHeight(h *height.Height, now time.Duration) {
 	w.proof.OnHead(h.Parent.Time.Std(), w.Now().Std(), h.Parent.Settings.BlockInterval.Std(), now, w.Awake())
 	h.Behind, h.NetworkHeight = w.claims.Behind, w.claims.NetworkHeight
-	w.answers.unanswered, w.askedAgain = 0, nil
+	w.wantAt = 0
 }
 
 // OnRound takes a round that is about to be opened. afterSkip means that it is not the first here at its height.

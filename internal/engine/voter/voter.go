@@ -205,6 +205,7 @@ func (v *Voter) repeat(h *height.Height) {
 	v.OnStuck(h)
 	few := peerset.To(v.Peers.Spread(v.Pace.Few(standing.AskedAtOnce), func(*peerset.Peer) bool { return true })...)
 	collectors := slices.DeleteFunc(v.Router.SkipAudience(h), func(id peer.ID) bool { return slices.Contains(few, id) })
+	few, collectors = peerset.Unoccupied(v.Peers, few, v.Pace, v.Uptime()), peerset.Unoccupied(v.Peers, collectors, v.Pace, v.Uptime())
 	v.Standing.Ask(h, few)
 	v.sign(h, h.Skip(), func(vote chain.Vote) {
 		v.Out.Send(outbox.Vote, collectors, &wire.Message{Vote: &wire.Vote{Vote: vote}})
