@@ -48,7 +48,7 @@ func TestValidatorsBehindOneLinkRegainTheirPaceAfterItHasStoodStill(t *testing.T
 	for _, c := range []struct {
 		validators int
 		outage     time.Duration
-	}{{20, 5 * time.Second}, {31, 15 * time.Second}, {52, 15 * time.Second}} {
+	}{{4, 15 * time.Second}, {13, 15 * time.Second}, {20, 5 * time.Second}, {31, 15 * time.Second}, {52, 15 * time.Second}} {
 		t.Run(fmt.Sprint(c.validators), func(t *testing.T) {
 			if testing.Short() && c.validators > 20 {
 				t.Skip("it runs a large set on one goroutine")
@@ -68,7 +68,6 @@ func TestValidatorsBehindOneLinkRegainTheirPaceAfterItHasStoodStill(t *testing.T
 			for len(blocks) < 12 && !slices.ContainsFunc(blocks, func(made uint64) bool { return made >= 4 }) {
 				blocks = append(blocks, s.carry(5*time.Second))
 			}
-			t.Log(need, blocks, len(s.queue))
 			require.GreaterOrEqual(t, slices.Max(blocks), uint64(4), "no pace within a minute")
 		})
 	}

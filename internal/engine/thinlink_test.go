@@ -60,8 +60,16 @@ func (c *cluster) behindAfterCatchingUp() (most uint64) {
 
 	perByte, freeAt := measured/time.Duration(bytes)*10/13, c.now
 	levelFrom := c.now + 45*time.Second
+	// spans has when each peer's letters are on the link.
+	spans := map[int][][2]time.Duration{}
+	m.arriving = func(from int) bool {
+		spans[from] = slices.DeleteFunc(spans[from], func(span [2]time.Duration) bool { return span[1] <= c.now })
+		return len(spans[from]) > 0 && spans[from][0][0] < c.now
+	}
 	m.readLate(time.Minute, func(l letter) time.Duration {
-		freeAt = max(freeAt, c.now) + perByte*time.Duration(len(l.raw))
+		begins := max(freeAt, c.now)
+		freeAt = begins + perByte*time.Duration(len(l.raw))
+		spans[l.from] = append(spans[l.from], [2]time.Duration{begins, freeAt})
 		return freeAt - c.now
 	}, func() {
 		pay()

@@ -53,7 +53,8 @@ func (r *Router) briefs(h *height.Height, p *peerset.Peer, status *wire.Status, 
 	if !status.Current && (!status.Ask || isGreeting) {
 		return lot*h.Set.Len() < briefers<<8
 	}
-	return isBriefedByAll(h, p) || (uint64(lot)+h.Number+uint64(h.Round.Round))%oneBrieferIn == 0
+	isReturning := status.Position == p.Greeting && status.Position.Height < h.Number
+	return isReturning || isBriefedByAll(h, p) || (uint64(lot)+h.Number+uint64(h.Round.Round))%oneBrieferIn == 0
 }
 
 // isBriefedByAll holds where copies are few and small, and for release 0.4.0, which does not ask for what a status shows.

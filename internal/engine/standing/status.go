@@ -1,6 +1,8 @@
 package standing
 
 import (
+	"cmp"
+
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/peerset"
@@ -12,7 +14,12 @@ func (w *Watcher) Ask(h *height.Height, to peerset.Audience) { w.sendStatus(h, t
 
 // AskAgain is Ask for a question that a timer repeats.
 func (w *Watcher) AskAgain(h *height.Height, to peerset.Audience) {
-	w.Ask(h, peerset.Unoccupied(w.Peers, to, w.Pace, w.Uptime()))
+	to = peerset.Unoccupied(w.Peers, to, w.Pace, w.Uptime())
+	for _, id := range to {
+		p := w.Peers.ByID(id)
+		p.OwesSince = cmp.Or(p.OwesSince, w.Uptime())
+	}
+	w.Ask(h, to)
 }
 
 // Announce sends a status that nobody asked for. Under R4 it is a question, since that vouches for nothing.

@@ -275,7 +275,12 @@ func (t *Touch) Unheard(due, now time.Duration) []*peerset.Peer {
 	if !t.WholeSet || t.lost {
 		return nil
 	}
-	metAt := func(p *peerset.Peer) time.Duration { return max(p.HeardAt, p.QuestionedAt) }
+	metAt := func(p *peerset.Peer) time.Duration {
+		if p.OwesSince == 0 {
+			return p.HeardAt
+		}
+		return max(p.OwesSince, p.QuestionedAt)
+	}
 	unheard := slices.DeleteFunc(slices.Clone(t.Peers.All()), func(p *peerset.Peer) bool { return p.Seat < 0 || metAt(p) >= max(due, now-pollEvery) })
 	// Among those unheard in this stall, each node starts after its own seat, so that not all ask the same.
 	seats := t.Peers.Members().Len()

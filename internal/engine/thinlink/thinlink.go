@@ -180,7 +180,8 @@ func (l *Link) Spare(h *height.Height, now time.Duration) {
 	}
 	l.timeRuns(h, now)
 	switch {
-	case l.IsFollower || h.Number >= l.partsFrom || h.BlocksBehind() <= max(l.blocksIn(Patience), peerset.EarlyHeights/2):
+	// With only a block or two left to fetch, the later ones are held or on their way, and to ask would have them come twice.
+	case l.IsFollower || h.Number+2 >= l.partsFrom || h.BlocksBehind() <= max(l.blocksIn(Patience), peerset.EarlyHeights/2):
 		l.spareAt = 0
 	case l.spareAt == 0:
 		// On a good link a short gap is closed by then.

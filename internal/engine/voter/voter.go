@@ -44,7 +44,7 @@ type Builder interface {
 // Standing tells peers where this node stands.
 type Standing interface {
 	Announce(*height.Height, peerset.Audience)
-	Ask(*height.Height, peerset.Audience)
+	AskAgain(*height.Height, peerset.Audience)
 	OnSkipped(*height.Height)
 }
 
@@ -206,7 +206,7 @@ func (v *Voter) repeat(h *height.Height) {
 	few := peerset.To(v.Peers.Spread(v.Pace.Few(standing.AskedAtOnce), func(*peerset.Peer) bool { return true })...)
 	collectors := slices.DeleteFunc(v.Router.SkipAudience(h), func(id peer.ID) bool { return slices.Contains(few, id) })
 	few, collectors = peerset.Unoccupied(v.Peers, few, v.Pace, v.Uptime()), peerset.Unoccupied(v.Peers, collectors, v.Pace, v.Uptime())
-	v.Standing.Ask(h, few)
+	v.Standing.AskAgain(h, few)
 	v.sign(h, h.Skip(), func(vote chain.Vote) {
 		v.Out.Send(outbox.Vote, collectors, &wire.Message{Vote: &wire.Vote{Vote: vote}})
 		v.Router.SendSkip(v.position, few, &wire.Vote{Vote: vote, Subscribe: true})
