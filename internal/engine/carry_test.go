@@ -302,3 +302,27 @@ func TestANeededValidatorThatIsWipedBehindACutSkipsFewRounds(t *testing.T) {
 	})
 	require.LessOrEqual(t, latest, uint32(4))
 }
+
+func TestFaultyCallersDoNotUseUpACarriersRollCalls(t *testing.T) {
+	t.Parallel()
+	const validators, faulty = 25, 8
+	c := newCluster(t, validators)
+	carrier := c.members[validators-1]
+	isCarried := func(caller int) bool {
+		c.letters = nil
+		call := &wire.Call{Nonce: chain.Hash{byte(caller), 1}, Onward: []chain.PublicKey{keyOf(validators - 2).Public()}}
+		require.NoError(t, carrier.hear(caller, &wire.Message{Call: call}))
+		return len(carrier.receivers(func(m *wire.Message) bool { return m.Call != nil })) > 0
+	}
+	// Each of those has had its turn within the first two seconds.
+	for tick := range 24 {
+		for caller := range 2 * faulty {
+			isCarried(caller % faulty)
+		}
+		if tick >= 8 && tick%4 == 0 {
+			require.True(t, isCarried(faulty+tick/4), "at tick %d", tick)
+		}
+		c.letters = nil
+		c.pass(time.Second / 4)
+	}
+}

@@ -26,7 +26,9 @@ type rollCall struct {
 	greetedAt time.Duration
 	// carried are the calls of others whose answers this node would still pass on.
 	carried []carriedCall
-	twin    twinCall
+	// servedAt is when a seat last had a call carried.
+	servedAt map[int]time.Duration
+	twin     twinCall
 }
 
 type carriedCall struct {
@@ -127,6 +129,19 @@ func (r *Recovery) handOn(h *height.Height, call *carriedCall) {
 	}
 }
 
+// roomFor keeps half of the room for callers that have not been served lately. That lasts as long as it would take to
+// serve the whole set there, so a third that calls all the time can fill it for only a third of the time.
+func (c *rollCall) roomFor(caller *peerset.Peer, seats int, now time.Duration) int {
+	if c.servedAt == nil {
+		c.servedAt = map[int]time.Duration{}
+	}
+	const kept = mostCarriedCalls / 2
+	if at, isServed := c.servedAt[caller.Seat]; isServed && now < at+pace.AnswerWait*time.Duration(seats)/kept {
+		return mostCarriedCalls - kept
+	}
+	return mostCarriedCalls
+}
+
 // carryCall returns nil if there is no room for the call.
 func (r *Recovery) carryCall(caller *peerset.Peer, call *wire.Call) *carriedCall {
 	c, now, own := &r.rollCall, r.Uptime(), 0
@@ -136,9 +151,10 @@ func (r *Recovery) carryCall(caller *peerset.Peer, call *wire.Call) *carriedCall
 			own++
 		}
 	}
-	if own >= callsOfAPeer || len(c.carried) >= mostCarriedCalls {
+	if own >= callsOfAPeer || len(c.carried) >= c.roomFor(caller, r.Peers.Members().Len(), now) {
 		return nil
 	}
+	c.servedAt[caller.Seat] = now
 	c.carried = append(c.carried, carriedCall{caller: caller, nonce: call.Nonce, owesAnswer: slices.Clone(call.Onward), owesLock: slices.Clone(call.Onward), at: now})
 	r.Out.Send(outbox.Control, r.Peers.Holders(call.Onward, caller), &wire.Message{Call: &wire.Call{Nonce: call.Nonce}})
 	return &c.carried[len(c.carried)-1]

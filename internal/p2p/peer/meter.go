@@ -1,10 +1,6 @@
 package peer
 
-import (
-	"time"
-
-	"harbor/internal/budget"
-)
+import "time"
 
 // What reading a link costs in processor time. Go cannot measure that for one goroutine, so these are prices.
 const (
@@ -28,8 +24,6 @@ const (
 	payAtOnce = 100 * time.Microsecond
 	// heldBackBytes is the most that TLS and a frame can hold back unfinished.
 	heldBackBytes = 2 * (17 << 10)
-	// suspectFor is how long a source's handshakes take turns after one that was not a known peer's.
-	suspectFor = 2 * time.Second
 )
 
 // A meter makes a link pay for everything that is read from it, whether or not that comes to a message.
@@ -105,13 +99,4 @@ func (l *link) rest(span time.Duration) {
 		time.Sleep(min(span, restStep))
 		l.pulse.handling.Store(false)
 	}
-}
-
-// awaitHandshake lets an arrival go on to the costly part. Nobody has proved a key by then, so only its
-// source's record can tell a flood from a validator.
-func (m *Mesh) awaitHandshake(a *arrival, gone <-chan struct{}) bool {
-	m.mu.Lock()
-	suspected := time.Now().Before(m.roster.suspects[a.source])
-	m.mu.Unlock()
-	return !suspected || m.handshakesTime.Await(budget.NewCaller(a.conn.RemoteAddr().String(), func() {}), costOfHandshake, gone)
 }

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 )
@@ -21,7 +22,9 @@ func (r *roster) placeFor(l *link) (taken *link, found bool) {
 	if rivals == nil {
 		return nil, true
 	}
-	taken = givesWay(rivals[len(rivals)/2:], l)
+	if taken = hoarded(rivals, l); taken == nil {
+		taken = givesWay(rivals[len(rivals)/2:], l)
+	}
 	return taken, taken != nil
 }
 
@@ -35,6 +38,24 @@ func (r *roster) rivalsOf(stranger *link) []*link {
 		return r.strangers
 	}
 	return nil
+}
+
+// hoarded returns the newest link of the source with the most places, if that has two more than the newcomer's. Whoever
+// came first thus keeps no more than an even share. Loopback is the operator's own.
+func hoarded(rivals []*link, newcomer *link) (newest *link) {
+	places := map[netip.Prefix]int{}
+	for _, l := range rivals {
+		if isLoopback(l.source) {
+			continue
+		}
+		if places[l.source]++; newest == nil || places[l.source] >= places[newest.source] {
+			newest = l
+		}
+	}
+	if newest == nil || places[newest.source] < places[newcomer.source]+2 {
+		return nil
+	}
+	return newest
 }
 
 // givesWay returns the holder whose place goes to a newcomer, or nil. Followers and strangers with a key can each

@@ -9,6 +9,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/budget"
+	"harbor/internal/knownbug"
 )
 
 // A crowd is a roster, and makes links that have no socket.
@@ -88,4 +89,36 @@ func TestAFollowerLinksToANodeThatIsFullOfValidatorsOnStandby(t *testing.T) {
 	}
 	linkUp(newFollower(t), a)
 	await(t, "one has made room", func() bool { return a.unlinkedCount() == 1 && a.peerCount() == maxStrangers })
+}
+
+// besieged returns a roster whose places have all gone to so many hostile addresses, which take again whatever they can.
+func besieged(t *testing.T, addresses int) (c *crowd, retake func()) {
+	c = newCrowd("198.18.0.0/32")
+	retake = func() {
+		for i := range 4 * maxStrangers {
+			c.source = netip.PrefixFrom(netip.AddrFrom4([4]byte{198, 18, 0, byte(i % addresses)}), 32)
+			_ = c.add([]*link{c.follower(), c.standby()}[i%2])
+		}
+		require.Len(t, c.strangers, maxStrangers)
+	}
+	retake()
+	return c, retake
+}
+
+func TestHostileStrangersKeepNoMorePlacesThanOtherAddressesGet(t *testing.T) {
+	for _, addresses := range []int{8, 20, 40} {
+		c, retake := besieged(t, addresses)
+		for i := range 10 {
+			c.source = netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}), 32)
+			require.NoError(t, c.add([]*link{c.follower(), c.standby()}[i%2]))
+			c.waitOutTheStay()
+			retake()
+		}
+	}
+}
+
+func TestAValidatorOnStandbyGetsAPlaceAmongStrangersFromManyAddresses(t *testing.T) {
+	c, _ := besieged(t, 2*maxStrangers)
+	c.source = netip.MustParsePrefix("192.0.2.1/32")
+	knownbug.Expect(t, "many-addresses-take-strangers-places", func(t require.TestingT) { require.NoError(t, c.add(c.standby())) })
 }

@@ -34,13 +34,15 @@ type roster struct {
 	// suspects are the sources whose last handshake brought no link with a known peer. They are apart from the
 	// shunned, since a flood can fill their record.
 	suspects marks
+	// familiar is where known keys have last been met, which outlasts their links.
+	familiar map[meeting]netip.Prefix
 }
 
 // marks hold until when something is held against a name.
 type marks map[any]time.Time
 
 func newRoster() *roster {
-	return &roster{links: map[ID]*link{}, byKey: map[chain.PublicKey][]*link{}, shunned: marks{}, suspects: marks{}}
+	return &roster{links: map[ID]*link{}, byKey: map[chain.PublicKey][]*link{}, shunned: marks{}, suspects: marks{}, familiar: map[meeting]netip.Prefix{}}
 }
 
 // admit says why l may not join, whatever other link its process has, or else whose place it would take, if anyone's.
@@ -114,6 +116,7 @@ func (r *roster) want(targets map[Target]bool) {
 // review applies changed lists of keys to the links that are up. Of too many strangers, the oldest stay.
 func (r *roster) review() {
 	r.strangers = nil
+	maps.DeleteFunc(r.familiar, func(m meeting, _ netip.Prefix) bool { return !r.known[m.key] && !r.wanted[m.key] })
 	for _, l := range slices.SortedFunc(maps.Values(r.links), func(a, b *link) int { return a.greeted.Compare(b.greeted) }) {
 		switch {
 		case l.holdsAny(r.blocked):
@@ -134,6 +137,7 @@ func (r *roster) classify(l *link) {
 	if stranger {
 		r.strangers = append(r.strangers, l)
 	}
+	r.meet(l)
 }
 
 func (r *roster) isStranger(l *link) bool {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/knownbug"
 )
 
 func TestStrangersAreLimitedAndNeverCrowdOutKnownKeys(t *testing.T) {
@@ -161,5 +160,24 @@ func TestAPeerIsShunnedDuringAHandshakeFlood(t *testing.T) {
 func TestEverySourceOfAHandshakeFloodBecomesASuspect(t *testing.T) {
 	until := time.Now().Add(time.Hour)
 	r, last := afterFlood(until)
-	knownbug.Expect(t, "handshake-flood-outruns-throttle", func(t require.TestingT) { require.Equal(t, until, r.suspects[last]) })
+	require.True(t, r.isSuspect(last, time.Now()))
+	require.True(t, r.isSuspect(netip.MustParsePrefix("192.0.2.1/32"), time.Now()), "one that it has yet to use")
+	r.forgive(until.Add(time.Second))
+	require.False(t, r.isSuspect(last, time.Now()))
+}
+
+func TestAValidatorsAddressesAreNoSuspectsInAHandshakeFlood(t *testing.T) {
+	r, _ := afterFlood(time.Now().Add(time.Hour))
+	key := chain.NewPrivateKey().Public()
+	r.known = setOf([]chain.PublicKey{key})
+	published := &link{id: ID{1}, keys: []chain.PublicKey{key}, source: netip.MustParsePrefix("192.0.2.1/32"), dialled: "validator:1"}
+	outgoing := &link{id: ID{2}, keys: []chain.PublicKey{key}, source: netip.MustParsePrefix("192.0.2.2/32")}
+	for _, l := range []*link{published, outgoing} {
+		require.NoError(t, r.add(l))
+		r.remove(l)
+	}
+	require.False(t, r.isSuspect(published.source, time.Now()) || r.isSuspect(outgoing.source, time.Now()))
+	r.known = nil
+	r.review()
+	require.True(t, r.isSuspect(outgoing.source, time.Now()), "it has left the set")
 }
