@@ -59,7 +59,10 @@ type Link struct {
 	gaveUpAt time.Duration
 	// partsFrom is the height from which the node has neither dropped parts nor asked to be spared them.
 	partsFrom uint64
-	busy      busy
+	// sparedUntil is when its last request runs out, and isDropping means that it has since dropped parts all the same.
+	sparedUntil time.Duration
+	isDropping  bool
+	busy        busy
 }
 
 // Count takes the size of a message that has come.
@@ -157,7 +160,7 @@ func (l *Link) AwaitsLeader(h *height.Height, alarm *pace.Alarm) bool {
 // OnDropped takes the height of a member's message that was too far ahead to hold. A lie can only have the node fetch a block.
 func (l *Link) OnDropped(h *height.Height, number uint64) {
 	if number <= l.heightIn(h, Patience) {
-		l.partsFrom = max(l.partsFrom, number+1)
+		l.partsFrom, l.isDropping = max(l.partsFrom, number+1), l.isDropping || number >= l.partsFrom
 	}
 }
 
@@ -180,19 +183,20 @@ func (l *Link) Spare(h *height.Height, now time.Duration) {
 	}
 	l.timeRuns(h, now)
 	switch {
-	// With only a block or two left to fetch, the later ones are held or on their way, and to ask would have them come twice.
-	case l.IsFollower || h.Number+2 >= l.partsFrom || h.BlocksBehind() <= max(l.blocksIn(Patience), peerset.EarlyHeights/2):
+	case l.IsFollower || h.Number >= l.partsFrom || h.BlocksBehind() <= max(l.blocksIn(Patience), peerset.EarlyHeights/2):
 		l.spareAt = 0
 	case l.spareAt == 0:
 		// On a good link a short gap is closed by then.
 		l.watchFrom(now)
 	// Only members count here, since anyone can draw a key.
 	case now < l.spareAt || l.received < worthAsking*uint64(len(l.Peers.Everyone())):
+	// Parts are coming again, and can be held. To ask now would have those that are on their way come twice.
+	case !l.isDropping && now >= l.sparedUntil:
 	case l.ran > (now-l.spareAt+Patience/2)*3/4:
 		l.watchFrom(now)
 	default:
 		l.watchFrom(now)
-		l.partsFrom = l.heightIn(h, Patience) + 1
+		l.partsFrom, l.sparedUntil, l.isDropping = l.heightIn(h, Patience)+1, now+Patience, false
 		// The set of a node that is behind may lack some who lead now, so all with a key are asked.
 		keyed := slices.DeleteFunc(slices.Clone(l.Peers.All()), func(p *peerset.Peer) bool { return len(p.Keys) == 0 })
 		l.Out.Send(outbox.Control, peerset.To(keyed...), &wire.Message{Spare: &wire.Spare{}})
