@@ -77,6 +77,10 @@ func (s *Search) byHash(alarm *pace.Alarm) bool {
 	if f.lacksBlock {
 		want(hash)
 	}
+	// The others are in the next round by now, and give little time to a leader that was left out of the last blocks and stays silent.
+	if isUrgent && f.lacksBlock && f.tries == 1 {
+		s.Out.Send(outbox.Control, s.Peers.Everyone(), &wire.Message{Window: &wire.Window{Rate: s.Window.Offered()}})
+	}
 	f.tries++
 	step, trip := s.Pace.Patience()/2, 2*s.Peers.Farthest(asked)
 	if isUrgent {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/internal/knownbug"
 	"harbor/internal/lab/schedule"
 )
 
@@ -37,11 +36,7 @@ func TestNoFaultMakesEveryoneTalkToEveryone(t *testing.T) {
 			x.Stakes, x.Schedule = slices.Repeat([]int{1}, x.Validators), must(schedule.Parse("phase faults 14s\n"+c.faults))
 			s := x.sit(t, x.Schedule).sitting
 			require.Zero(t, s.open)
-			checkWorstSecond := s.requireQuiet(t, c.onAverage)
-			if c.name == "cuts" {
-				knownbug.Expect(t, "cut-makes-many-talk", checkWorstSecond)
-			}
-			checkWorstSecond(t)
+			s.requireQuiet(t, c.onAverage)
 		})
 	}
 }
@@ -49,8 +44,7 @@ func TestNoFaultMakesEveryoneTalkToEveryone(t *testing.T) {
 // In its worst second most nodes may send byMost messages. Leaders and collectors may add so many to each peer.
 const byMost, toEach = 100, 6
 
-// requireQuiet checks the averages, and returns the check of the worst second.
-func (s *sitting) requireQuiet(t *testing.T, onAverage int) func(require.TestingT) {
+func (s *sitting) requireQuiet(t *testing.T, onAverage int) {
 	period, nodes, peers := s.periods[0], s.world.nodes, len(s.world.validators)
 	var total, echoes, median, most int
 	for second := int(period.start.at / time.Second); second < int(period.end.at/time.Second); second++ {
@@ -72,8 +66,6 @@ func (s *sitting) requireQuiet(t *testing.T, onAverage int) func(require.Testing
 	require.LessOrEqual(t, total/samples, onAverage)
 	// Every simulated node has a reader, for whom it asks a third of the set every 5 s while no block comes.
 	require.LessOrEqual(t, echoes/samples, 2*peers/3/5)
-	return func(t require.TestingT) {
-		require.LessOrEqual(t, median, byMost)
-		require.LessOrEqual(t, most, byMost+toEach*peers)
-	}
+	require.LessOrEqual(t, median, byMost)
+	require.LessOrEqual(t, most, byMost+toEach*peers)
 }
