@@ -1,21 +1,14 @@
-# After a restart, a validator fills its own thin uplink with padding for minutes, and can be banned for it
+# After a restart, a validator filled its own thin uplink with padding, and could be banned for it
 
-**Found by.** An independent tester (a model), whose report this is.
+**Found by.** An independent tester (a model).
 
-**Kind:** broken promise: an honest validator is punished.
+**How it showed.** One of 13 validators ran 13 idle ledgers over an uplink of 2 Mbit/s, and needed 0.55. After one restart the uplink stayed full, and it missed up to 88 blocks in a row. With `downtime_window=60` it was banned.
 
-**Promise:** The manual, a validator stays level on a link of 1.2 times what the ledger needs. The manual, a restarted one sits out two blocks.
+**Cause.** Until a node had timed its uplink, it sent 288 KiB of padding for that. If the answers took over four blocks, it began again behind the first padding, and ignored their answers. So no trial ever ended.
 
-**Trigger:** one of 13 validators runs 13 idle ledgers over an uplink of 2 Mbit/s with a 1 s queue. It needs 0.55 Mbit/s, and attends every block. It is stopped and started once.
+**Fix.** A trial is waited for while enough of its links stand. Faulty peers can keep their answers, so that wait ends after 32 blocks' time, and doubles. Padding starts at 18 KiB, and grows fourfold only while it leaves
+within 0.4 s. None is sent while [answers queue](lateness-makes-no-traffic.md). Waiting alone would have left 3.7 MB, or 15 s, on that uplink.
 
-**Expected:** it attends again within seconds.
+**Tests.** `TestPaddingHoldsUpAThinUplinkOnlyBriefly`, from 1 to 32 ledgers and 5 KB/s to 1 MB/s, `TestPaddingGrowsUntilItShowsTheUplinksRate` and `TestUnansweredTrialsGrowRare` fail without the fix.
 
-**Got:** its uplink stays full, and it misses up to 88 blocks in a row. With `downtime_window=60` it is slashed and banned. The flood can end by chance: with a window of 240 it did so after 110 s, without a ban. So a ban needs a short window.
-
-**Cause:** `internal/engine/flow/trial.go` and `uplink.go`. While `proven` is 0, `needsBareTrial` has each node send 12 × 24 KiB of padding. If the answers take over four periods, `trialGap` starts another trial, behind the first one's padding. `onAnswer` then ignores the earlier answers, since `number != u.number`. So no trial concludes, and nothing backs off or looks at what is queued. That is 590 kbit/s for each ledger, or 7.7 Mbit/s for 13. Votes wait behind the padding in the kernel's buffers.
-
-**Suggested fix:** send no padding while an earlier trial's is unanswered, and take late answers. Count an overdue trial as an upper bound on the rate. Start with less padding.
-
-**Repeats:** with 13 ledgers, the uplink was full for over a minute in 2 of 2 runs. With four ledgers at 0.8 to 1 Mbit/s, 2 of 3 runs ended in a ban. Both controls, without the restart, showed no missed block. On a trial build that sends the first padding only once, the validator of 13 ledgers was back within 35 s.
-
-**Open.** `bugs/run restart-padding-bans-validator` shows it, and is expected to fail. No fix has been tried.
+**Cost.** A fast uplink takes three trials and a third more padding, and is known up to a second later. A first trial that a busy machine holds up for 0.4 s gives a lower rate than before, until loaded blocks correct it.

@@ -1,32 +1,25 @@
-# A stalled ledger sends more than a running one, so on a shared link its own traffic keeps it stalled
+# A stalled ledger sent more than a running one, so on a shared link its own traffic kept it stalled
 
-**Found by.** An independent tester (a model), whose report this is.
+**Found by.** An independent tester (a model).
 
-**Kind:** hang. This is the known issue "a ledger may stay stalled", now on real processes.
+**How it showed.** 52 idle validators needed 4.9 Mbit/s, and shared 10.5. After all restarted, the link stayed full for 100 s. With 7 Mbit/s, one block came in ten minutes.
+The script's set-up often failed for the same reason: one late block, as the link was narrowed, began the stall.
 
-**Promise:** The manual.
+**Causes.** [Dials that never fitted the path](bug-slow-path-never-links.md) and [padding](bug-restart-padding-bans-validator.md) were two. With both cured, the ledger still stalled at 7.8 Mbit/s.
+A count of all messages showed that 60% of the link carried certificates of skips. Each node asked up to 25 questions a second, each was stale when it was read, and each brought a certificate of 2.3 KB.
 
-**Trigger:** 52 idle validators need 4.9 Mbit/s, and share 10.5 with a deep queue. They make a block a second. Every node then restarts.
+**Fix.** [Lateness makes no more traffic](lateness-makes-no-traffic.md).
 
-**Expected:** that pace again, within a minute.
+| 52 real processes on four cores of a busy machine, one run each | Pace is back after |
+| --- | --- |
+| Before, at 10.5 Mbit/s; all restart | Not in 67 s |
+| Dials and padding cured, at 7.8; all restart | Not in 90 s |
+| That, and fewer questions while answers queue | 68 s |
+| All cures, at 7.4, which is 1.55 times the need; all restart | 49 s |
+| The same, after a cut of 15 s | 34 s |
 
-**Got:** the link stays full, and almost no block comes.
+The script looks every 15 s. Blocks came again within 34 s of the restart.
 
-| Link, Mbit/s | Fault | Pace is back after |
-| --- | --- | --- |
-| 10 | A cut of 15 s | 65 s |
-| 10.5 and 10 | Restart | About 100 s |
-| 9.3 | Restart | 144 s |
-| 7 | Being slowed to that, then a cut | **Not in 10 minutes:** one block, 218,000 failed connections |
+**Test.** `TestValidatorsBehindOneLinkRegainTheirPaceAfterItHasStoodStill` runs 4 to 52 engines behind one queue of 1.5 times their need. The other two causes have their own tests.
 
-**Cause** (read, and counted; the shares were not separated):
-
-1. `peer/dial.go`: past a round trip of 1.5 s, every dial fails and is repeated after 0.5 s. See `slow-path-never-links`. Meanwhile `pulse.go` ends sound links.
-2. After a restart, every node repeats 288 KiB of padding. See `restart-padding-bans-validator`.
-3. `standing/touch.go` (`Watch`, `Unheard`), `Watcher.Poll` and `Voter.repeat` ask at nearly fixed rates. `Trip` is capped at 400 ms, so late answers count as missing. Stalled nodes sent 1,400 to 2,400 messages a second together, and running ones about 550.
-
-**Suggested fix:** cure the first two. Back off questions while earlier ones are unanswered, by the true round trip.
-
-**Repeats:** 3 of 3 restarts; the control passed once. The set-up is fragile: seven other runs on busy cores collapsed as the link was narrowed, and exited 2. They include two controls, and both runs of a trial build without causes 1 and 2.
-
-**Open.** `bugs/run stall-keeps-link-full` shows it, and is expected to fail. No fix has been tried.
+**What remains.** The link is still full for 15 to 30 s while 1,326 handshakes pass, with TCP's repeats of them. Handshakes are not paced.

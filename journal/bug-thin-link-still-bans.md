@@ -1,6 +1,6 @@
 # A validator on a link of under twice its need is still banned
 
-**Fixed,** except with quick blocks: see [ask one peer](ask-one-peer.md).
+**Fixed:** see [ask one peer](ask-one-peer.md), and [ask for nothing that is arriving](bug-thin-link-depends-on-leaders.md).
 
 Found by an independent tester (a model), who was attacking [the fix for thin links](bug-thin-link-collapses.md). The report and its script were lost, and only the name and a hint remained.
 It was found again on the real programs, with a proxy at which the validator's peers take turns.
@@ -22,4 +22,4 @@ With a window of 300 it kept its seat for the 200 s of each run, but missed up t
 
 None was kept. Each would also slow every validator that has just caught up after a restart. A cure needs one budget for all the ways of asking, and a way to attend a block from its certificate alone.
 
-**Test.** `TestAValidatorStaysLevelOnALinkThatItsPeersShare` is expected to fail. It shows the first cause, six blocks behind, and is too short for a ban.
+**Test.** `TestAValidatorStaysLevelOnALinkThatItsPeersShare` showed the first cause, six blocks behind, and is too short for a ban.

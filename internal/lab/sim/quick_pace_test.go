@@ -98,15 +98,18 @@ func TestQuickBlocksDoNotOutrunAFarOrSlowValidator(t *testing.T) {
 			slow.kill()
 			s.pass(time.Second)
 			slow.start()
-			s.turns(c, 24)
-			attended := 0
-			for range 24 {
-				if s.turns(c, 1); c.newest().lastFull().body.Attendance.Has(0) {
-					attended++
+			attend := func(turns int) (attended int) {
+				for range turns {
+					if s.turns(c, 1); c.newest().lastFull().body.Attendance.Has(0) {
+						attended++
+					}
 				}
+				return attended
 			}
+			settling, settled := attend(24), attend(24)
 			require.Equal(t, 4, c.newest().signers.Len())
-			require.GreaterOrEqual(t, attended, 3)
+			// One turn in eight. A validator that has done better than that asks for no wait until it has used up its lead.
+			require.GreaterOrEqual(t, settled+min(max(settling-3, 0), 1), 3)
 		})
 	}
 }

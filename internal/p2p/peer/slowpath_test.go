@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/chain"
 	"harbor/internal/sockopt"
 )
 
@@ -98,4 +99,22 @@ func TestAPingIsGivenTheTimeThatItsPathNeeds(t *testing.T) {
 		require.Greater(t, elapsed, 2*roundTrip+sweepEvery)
 		require.Equal(t, 1, pings)
 	}
+}
+
+func TestAMessageThatIsPartlyHereIsArriving(t *testing.T) {
+	n := newNode(t, sweepingEvery(time.Hour))
+	far := linkImpostor(n, chain.NewPrivateKey())
+	send := func(kind byte) {
+		_, err := far.Write(append(appendHeader(nil, kind, 1), 0))
+		require.NoError(t, err)
+	}
+	require.False(t, n.IsArriving(far.id))
+	await(t, "it arrives", func() bool {
+		send(byte(bulk) | continued)
+		return n.IsArriving(far.id)
+	})
+	await(t, "it has stopped growing", func() bool { return !n.IsArriving(far.id) })
+	send(byte(bulk))
+	n.awaitMessages(1)
+	require.False(t, n.IsArriving(far.id))
 }
