@@ -63,7 +63,7 @@ Where nobody asks, nothing waits. The default exam's calm and cut phases are the
   It was later traced to [an older fault](bug-overtaken-validator-not-told.md), which is fixed.
 - After a restart it attended nothing at 600 ms with blocks of 10 ms, or at 1,500 ms with blocks of 100 ms. Among four, 450 ms was already too far for blocks of 10 ms. A node fetches at most 32 blocks in a round trip, so it probably
   never catches up there. That was not traced. Nor does one attend whose flush is longer than the interval. The manual states both limits.
-- `Late` goes only over direct links. A validator that is both late and behind a cut from most leaders gets no long wait.
+- `Late` goes only over direct links. A validator that is both late and behind a cut from most leaders gets no long wait. That was [mended later](bug-late-behind-a-cut-banned.md).
 - A validator that lives on the waits misses seven blocks in eight, so the supervisor's warning of downtime stays on. That is meant: it is near the limit, and slows the ledger.
 - The first draft put the warning in the engine's `Problem`, which the simulator takes for a node that has stopped. It is a field of its own, and the node adds it to the problem.
 - The first tests gave the late validator an equal stake. Four of six cases then passed without the fix, because it recorded itself in the blocks that it led.

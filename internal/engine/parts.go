@@ -120,6 +120,7 @@ func (e *Engine) assemble() {
 	}
 	e.router = &route.Router{
 		Env: env, Seat: e.seat, Tallies: e.tallies, Window: e.window, Rider: rider, Carrier: &carry.Carrier{Peers: env.Peers, Pace: env.Pace},
+		Attendance: e.attendance,
 	}
 	e.proposer = &propose.Proposer{
 		Env: env, Seat: e.seat, Router: e.router, Rider: rider, Window: e.window,

@@ -58,6 +58,8 @@ type lateness struct {
 	// requests are those since it last attended, the first of which it made at an uptime.
 	requests int
 	since    time.Duration
+	// isUncarried means that the newest request has yet to go round any cut.
+	isUncarried bool
 }
 
 // allowsLongWait goes by the state alone. If it went by who has asked, a validator that asked only the
@@ -109,7 +111,7 @@ func (r *Register) AwaitTheLate(h *height.Height) {
 	}
 	hasAsked := func(p *peerset.Peer) bool { return p.LateAt != 0 && h.Turn-1 < p.LateAt+requestHolds }
 	for _, name := range h.Parent.Absent {
-		if seat, isMember := h.Set.ByName(name); isMember && isLongAbsent(h.Parent, name) && slices.ContainsFunc(r.Peers.At(seat), hasAsked) {
+		if seat, isMember := h.Set.ByName(name); isMember && isLongAbsent(h.Parent, name) && slices.ContainsFunc(r.Peers.Offerers(seat), hasAsked) {
 			h.Awaited = append(h.Awaited, height.Awaited{Seat: seat, Until: h.Due + h.Leeway})
 		}
 	}
@@ -127,6 +129,21 @@ func (r *Register) AwaitTheLate(h *height.Height) {
 		late.since = r.Uptime()
 	}
 	r.Out.Send(outbox.Control, r.Peers.Everyone(), &wire.Message{Late: &wire.Late{}})
+	late.isUncarried = true
+}
+
+// TakeRequest reports, once for each request, that this validator's next commit should go to all who are beyond a cut.
+// Only what is signed can be carried, so a commit that comes too late stands for the request there.
+func (r *Register) TakeRequest() (isDue bool) {
+	isDue, r.lateness.isUncarried = r.lateness.isUncarried, false
+	return isDue
+}
+
+// OnLateCommit takes the signer of a genuine commit that a carrier has brought after its height.
+func (r *Register) OnLateCommit(h *height.Height, signer *chain.Validator) {
+	if isLongAbsent(h.Parent, signer.Name) && slices.Contains(h.Parent.Absent, signer.Name) {
+		r.Peers.Afar(signer.Key).LateAt = h.Turn
+	}
 }
 
 // MayAttend reports whether to add a commit to the final block. A late validator's peers are always a height

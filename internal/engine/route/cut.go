@@ -136,6 +136,21 @@ func (r *Router) sendRound(h *height.Height, vote chain.Vote, window uint32, sea
 	}
 }
 
+// carryRequest has a late validator's commit taken to those whom its request for a wait cannot reach. Carriers take only
+// a few votes a round. So in a large set each request goes to others, which is enough since it holds for several waits.
+func (r *Router) carryRequest(h *height.Height, commit chain.Vote) {
+	const messages = 4
+	if len(r.Rider.Carriers()) == 0 || !r.Attendance.TakeRequest() {
+		return
+	}
+	beyond := slices.DeleteFunc(slices.Clone(r.Peers.ByPower()), func(seat int) bool { return seat >= h.Set.Len() || r.Rider.Hears(seat) })
+	groups := slices.Collect(slices.Chunk(beyond, wire.MaxOnward))
+	for range min(messages, len(groups)) {
+		r.requestsCarried++
+		r.sendRound(h, commit, 0, groups[r.requestsCarried%len(groups)]...)
+	}
+}
+
 func (r *Router) sendOnward(h *height.Height, through peerset.Audience, m *wire.Vote, seats []int) {
 	for _, seat := range seats {
 		if key := h.Member(seat).Key; !slices.Contains(m.Onward, key) && len(m.Onward) < wire.MaxOnward {
@@ -161,6 +176,9 @@ func (r *Router) sendOnward(h *height.Height, through peerset.Audience, m *wire.
 func (r *Router) CarryVote(h *height.Height, p *peerset.Peer, m *wire.Vote, key chain.PublicKey) error {
 	if err := r.takeOffer(h, p, m, key); err != nil {
 		return err
+	}
+	if seat, isMember := h.Set.ByKey(key); isMember && m.Carried && m.Vote.Kind == chain.KindCommit && m.Vote.Height < h.Number {
+		r.Attendance.OnLateCommit(h, h.Member(seat))
 	}
 	if !m.Carried && r.Carrier.TakesVote(p, m.Vote.Kind) && r.Affords(p, peerset.CostOfMessage*time.Duration(len(m.Onward))) {
 		r.Out.Send(outbox.Vote, r.Peers.Holders(m.Onward, p), &wire.Message{Vote: &wire.Vote{Vote: m.Vote, Window: m.Window, Seal: m.Seal, Carried: true}})

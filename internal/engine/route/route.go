@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"harbor/chain"
+	"harbor/internal/engine/attendance"
 	"harbor/internal/engine/carry"
 	"harbor/internal/engine/flow"
 	"harbor/internal/engine/height"
@@ -29,11 +30,14 @@ import (
 // A Router sends one node's votes and certificates.
 type Router struct {
 	*part.Env
-	Seat    *seat.Seat
-	Tallies *voting.Tallies
-	Window  *flow.Window
-	Rider   *carry.Rider
-	Carrier *carry.Carrier
+	Seat       *seat.Seat
+	Tallies    *voting.Tallies
+	Window     *flow.Window
+	Rider      *carry.Rider
+	Carrier    *carry.Carrier
+	Attendance *attendance.Register
+
+	requestsCarried int
 }
 
 // Propose sends this leader's signed proposal.
@@ -65,6 +69,7 @@ func (r *Router) Cast(h *height.Height, round *height.Round, vote chain.Vote) {
 		return
 	}
 	r.sendRound(h, vote, way.Window, slices.Concat(h.Forecast[0], way.Seats())...)
+	r.carryRequest(h, vote)
 	// The next leader needs it for the attendance, and with it learns soonest that the block is final.
 	for _, next := range h.Forecast[0] {
 		if h.Attended = append(h.Attended, h.Member(next).Key); !way.Collects(next) {
@@ -82,6 +87,7 @@ func (r *Router) Attend(h *height.Height, leader int) {
 		if vote, signed := h.FullTally.Vote(h.FullCommit.Statement, self); signed {
 			r.Out.Send(outbox.Vote, r.Peers.ToSeat(leader), &wire.Message{Vote: &wire.Vote{Vote: vote, Window: r.Window.Offered()}})
 			r.sendRound(h, vote, r.Window.Offered(), leader)
+			r.carryRequest(h, vote)
 		}
 	}
 }

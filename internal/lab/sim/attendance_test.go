@@ -138,3 +138,23 @@ func TestABlockThatHasWaitedForAttendanceIsNotLeftEmpty(t *testing.T) {
 		s.grow(c, 7)
 	}
 }
+
+func TestALateValidatorBehindACutKeepsItsSeat(t *testing.T) {
+	const ms = time.Millisecond
+	for _, late := range []struct {
+		validators       int
+		interval         chain.Duration
+		roundTrip, flush time.Duration
+	}{{7, 500, 700 * ms, 0}, {7, 1000, 1000 * ms, 0}, {7, 1000, 0, 950 * ms}, {22, 500, 700 * ms, 0}} {
+		t.Run(fmt.Sprintf("%+v", late), func(t *testing.T) {
+			t.Parallel()
+			s, c := closeQuorum(t, late.validators, late.interval)
+			slow, reached := c.nodes[1], c.nodes[2]
+			slow.distance, slow.flushTakes = late.roundTrip/2, late.flush
+			s.mesh.cuts.add(func(from, to *node) bool { return (from == slow || to == slow) && from != reached && to != reached })
+			s.grow(c, 130)
+			require.False(t, s.stake.IsPunished(slow.validator.name))
+			require.GreaterOrEqual(t, s.attended(slow, 64), 4, "a twentieth keeps the seat")
+		})
+	}
+}
