@@ -20,6 +20,6 @@ A count of all messages showed that 60% of the link carried certificates of skip
 
 The script looks every 15 s. Blocks came again within 34 s of the restart.
 
-**Test.** `TestValidatorsBehindOneLinkRegainTheirPaceAfterItHasStoodStill` runs 4 to 52 engines behind one queue of 1.5 times their need. The other two causes have their own tests.
+**Test.** `TestValidatorsBehindOneLinkRegainTheirPaceAfterItHasStoodStill` runs 4 to 52 engines behind one queue of 1.5 times their need. With the rules switched off, the case of 13 fails, and those of 4 and 20 do not. The other two causes have their own tests.
 
 **What remains.** The link is still full for 15 to 30 s while 1,326 handshakes pass, with TCP's repeats of them. Handshakes are not paced.

@@ -31,9 +31,9 @@ const quickTry = 10 * time.Millisecond
 func tryingQuickly(_ *Config, t *timing) { t.connect = quickTry }
 
 func TestALinkIsMadeOverAPathThatOutlastsEveryQuickTry(t *testing.T) {
-	for _, times := range []time.Duration{2, 10, 50} {
+	for _, roundTrip := range []time.Duration{2 * quickTry, 10 * quickTry, 50 * quickTry} {
 		a := newNode(t, tryingQuickly)
-		a.connectAfter(func() time.Duration { return times * quickTry })
+		a.connectAfter(func() time.Duration { return roundTrip })
 		linkUp(a, newNode(t))
 	}
 }
@@ -66,9 +66,9 @@ func delayed(n *node, delay time.Duration) string {
 			_ = far.Close()
 		}()
 		said := make([]byte, 1<<16)
-		for count := 0; err == nil; _, _ = near.Write(said[:count]) {
-			count, err = far.Read(said)
+		for count, err := far.Read(said); err == nil; count, err = far.Read(said) {
 			time.Sleep(delay)
+			_, _ = near.Write(said[:count])
 		}
 	}
 	go func() {
