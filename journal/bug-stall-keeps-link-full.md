@@ -23,3 +23,6 @@ The script looks every 15 s. Blocks came again within 34 s of the restart.
 **Test.** `TestValidatorsBehindOneLinkRegainTheirPaceAfterItHasStoodStill` runs 4 to 52 engines behind one queue of 1.5 times their need. With the rules switched off, the case of 13 fails, and those of 4 and 20 do not. The other two causes have their own tests.
 
 **What remains.** The link is still full for 15 to 30 s while 1,326 handshakes pass, with TCP's repeats of them. Handshakes are not paced.
+
+And the script's set-up still fails often: in four of the last seven runs, one of them at 10.5 Mbit/s, the narrowing of the link cost 11 to 18 blocks of the next 20. A count shows why. A leader's part is a little late,
+everyone asks four peers for it, and their answers make the round fail. The questions then die down as they should. That first wave of [searches for a carrier](../docs/peer-protocol.md#a-way-round-a-cut) is not yet bounded.

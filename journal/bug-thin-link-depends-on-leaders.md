@@ -23,4 +23,6 @@ These are the worst of four or eight networks of engines. The hold first ended w
 **Tests.** `TestAValidatorStaysLevelOnALinkThatItsPeersShare` and `TestAValidatorCatchesUpOnALinkWithLittleToSpare` hold on all eight networks, with their old bounds. Their links now report what is partly here, as a real one does.
 `TestAMessageThatIsPartlyHereIsArriving` shows that.
 
+The second has little slack: its link is full throughout, and hardly a block comes twice. A trial that sent each step of padding sooner made one network miss by a second, and was dropped as needless.
+
 **Cost.** A faulty leader that trickles its bytes can put off another's repair of its block by 2 s, unless that one leads next.
