@@ -17,7 +17,7 @@
 
 To double the one timeout would have been simpler, but the kernel repeats a try ever more seldom, and the end of a long cut would be found many seconds late.
 
-**Tests.** `TestALinkIsMadeOverAPathThatOutlastsEveryQuickTry`, `TestAHandshakeGoesOnForAsLongAsItMoves` and `TestAPingIsGivenTheTimeThatItsPathNeeds`.
+**Tests.** `TestALinkIsMadeOverAPathThatOutlastsEveryQuickTry`, `TestAHandshakeGoesOnForAsLongAsItMoves` and `TestAPingIsGivenTheTimeThatItsPathNeeds`. In the tester's script the ledger goes on.
 
 **Cost.** A second socket for each peer that does not answer. A stranger that trickles its handshake holds one of the 512 places for a minute, where it was 10 s; a flood still pushes out its own first.
 A round trip of over 30 s still makes no link.

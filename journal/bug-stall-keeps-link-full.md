@@ -15,14 +15,15 @@ A count of all messages showed that 60% of the link carried certificates of skip
 | Before, at 10.5 Mbit/s; all restart | Not in 67 s |
 | Dials and padding cured, at 7.8; all restart | Not in 90 s |
 | That, and fewer questions while answers queue | 68 s |
-| All cures, at 7.4, which is 1.55 times the need; all restart | 49 s |
+| All cures, at 7.4, which is 1.5 to 1.55 times the need; all restart | 49 s, and 51 s in a second run |
 | The same, after a cut of 15 s | 34 s |
+| All cures, at 10.5; all restart | 33 s |
 
-The script looks every 15 s. Blocks came again within 34 s of the restart.
+The script looks every 15 s. Blocks came again within 35 s of the restart.
 
 **Test.** `TestValidatorsBehindOneLinkRegainTheirPaceAfterItHasStoodStill` runs 4 to 52 engines behind one queue of 1.5 times their need. With the rules switched off, the case of 13 fails, and those of 4 and 20 do not. The other two causes have their own tests.
 
 **What remains.** The link is still full for 15 to 30 s while 1,326 handshakes pass, with TCP's repeats of them. Handshakes are not paced.
 
-And the script's set-up still fails often: in four of the last seven runs, one of them at 10.5 Mbit/s, the narrowing of the link cost 11 to 18 blocks of the next 20. A count shows why. A leader's part is a little late,
+And the script's set-up still fails often: in five of the last nine runs, which were all four at 7.2 Mbit/s and one of two at 10.5, the narrowing of the link cost 11 to 18 blocks of the next 20. A count shows why. A leader's part is a little late,
 everyone asks four peers for it, and their answers make the round fail. The questions then die down as they should. That first wave of [searches for a carrier](../docs/peer-protocol.md#a-way-round-a-cut) is not yet bounded.
