@@ -8,6 +8,6 @@
 
 **Fix.** It walks the entries once.
 
-**Test.** No test asserts on speed, and `TestALedgerWithAFeeFundsSomebodyWhoCanOpenItsSharedAccounts` covers the result.
+**Test.** No test asserts on speed, and `TestALedgerWithAFeeFundsSomebodyWhoCanOpenItsSharedAccounts` covers the result. The tester's script now launches 1.5 million accounts in 16 s (one run, on a busy machine).
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Rehearses docs/upgrading.md: moves a busy network from the previous release to this one, one validator
-# at a time, uses the new features on its ledgers, and checks what old and new clients saw.
+# at a time, with each feature in use, and checks what old and new clients saw.
 #
 #   scripts/upgrade.sh OLD_BIN NEW_BIN
 #
@@ -12,6 +12,7 @@ usage="usage: scripts/upgrade.sh OLD_BIN NEW_BIN"
 declare -A bin=([old]=$(realpath "${1:?$usage}") [new]=$(realpath "${2:?$usage}"))
 typescript=$(realpath "$(dirname "$0")/upgrade-client.mjs")
 work=$(mktemp -d) users=(old-go new-go old-ts new-ts) watched=(quill bazaar) rows=20000
+signer_address=127.0.0.1:${SIGNER_PORT:-26900}
 export HARBOR_HOME=$work/home
 cd "$work"
 
@@ -48,8 +49,7 @@ build_programs() {
     cp -r --no-preserve=mode "${bin[old]}/../examples/auction" "source-$release"
     (cd "source-$release" && go mod edit -replace "harbor=$(dirname "${bin[$release]}")" && go mod tidy && go build -o "../auction-$release" .)
   done
-  sed -i -E 's/(Version: +)1,/\12,/' source-new/auction.go
-  new app build -o auction.wasm source-new
+  old app build -o auction.wasm source-old
 }
 
 start_network() {
@@ -166,46 +166,60 @@ finish_old_work() {
   await shows '.balance == 1000000005' new balance bob --ledger tessel2
 }
 
-use_new_features() {
-  step "Turn on quick blocks"
-  vote 3 new consumer upgrade quill --block-gap 70ms
-
-  step "Move the builder's ledger to a module"
-  new consumer upgrade bazaar --module auction.wasm --from alice
-  vote 3 new consumer upgrade bazaar --proposal 1
-  await shows '.version == 2' new app show --ledger bazaar
-  new tx call bid '{"lot": "vase", "amount": 50}' --ledger bazaar --from bob
-  expect '.verified and .answer.bid == 50' new query lot '"vase"' --ledger bazaar
-
-  step "Launch a currency with an issuer"
-  new consumer launch usd --app payments --from alice --issuer alice --cap 1000000
-  new asset mint --ledger usd --from alice --to bob --amount 500
-  old pay --ledger usd --from bob --to carol --amount 20
-  expect '.balance == 20' old balance carol --ledger usd
-
-  step "Move v0's keys to a remote signer"
+add_features() {
+  step "Add quick blocks, a module, an issuer, a shared account and a remote signer"
+  vote 4 old consumer upgrade quill --block-gap 70ms
+  old consumer launch fair --module auction.wasm --from alice --fund alice=1000 --fund bob=1000
+  old tx call open '{"lot": "urn", "lasts": "2h"}' --ledger fair --from alice
+  old consumer launch usd --app payments --from alice --issuer alice --cap 1000000
+  old asset mint --ledger usd --from alice --to bob --amount 500
+  old asset freeze --ledger usd --from alice --account carol
+  old account create treasury --key alice --key bob --key carol --threshold 2 --ledger quill --from alice
+  old pay --ledger quill --from alice --to treasury --amount 1000
   move_to_remote_signer home/devnet/v0
+}
+
+use_features() {
+  step "Restart the signer on the new release, and use each feature"
+  kill "$signer_job" && wait "$signer_job" || true
+  run_signer new
+  new validator status v0 --wait 2m
   new validator hold v1 # No block is now final without v0's vote.
   for ledger in provider quill bazaar brightwater; do new pay --ledger $ledger --from alice --to bob --amount 1; done
   new validator release v1
+
+  for ledger in bazaar:vase fair:urn; do
+    new tx call bid "{\"lot\": \"${ledger#*:}\", \"amount\": 50}" --ledger "${ledger%:*}" --from bob
+  done
+  expect '.verified and .answer.bid == 50' new query lot '"urn"' --ledger fair
+  ! new pay --ledger usd --from bob --to carol --amount 20 || fail "the freeze was lost"
+  new asset unfreeze --ledger usd --from alice --account carol
+  old pay --ledger usd --from bob --to carol --amount 20
+  expect '.balance == 20' old balance carol --ledger usd
+  new pay --ledger quill --from treasury --sign-with alice --sign-with bob --to shop --amount 1 --memo quill-shared --json >paid/quill-shared
+}
+
+run_signer() {
+  HARBOR_PASSPHRASE=rehearsal "${bin[$1]}/harbor" signer run --home vault --listen "$signer_address" >>vault.log 2>&1 &
+  signer_job=$!
 }
 
 move_to_remote_signer() {
-  local address=127.0.0.1:${SIGNER_PORT:-26900} signer host
+  local signer host
   local -x HARBOR_PASSPHRASE=rehearsal
-  new network export network.json
-  new validator hold --home "$1"
+  old network export network.json
+  old validator hold --home "$1"
   mkdir copied && cp -rp "$1/signing" "$1/signed" copied
-  signer=$(new signer init --home vault --import copied/signing --json | jq -r .id)
-  new network join network.json --home vault
-  new signer moved --home vault
-  "${bin[new]}/harbor" signer run --home vault --listen "$address" >vault.log 2>&1 &
-  host=$(new validator use-signer "$signer@$address" --home "$1" --json | jq -r .id)
-  new signer allow alpha "$host" --home vault
+  signer=$(old signer init --home vault --import copied/signing --json | jq -r .id)
+  old network join network.json --home vault
+  old signer moved --home vault
+  run_signer old
+  host=$(old validator use-signer "$signer@$signer_address" --home "$1" --json | jq -r .id)
+  old signer allow alpha "$host" --home vault
   rm -r copied "${1:?}/signing" "${1:?}/signed"
-  new validator restart --home "$1" --at now
-  await new validator release --home "$1"
-  new validator status --home "$1" --wait 2m
+  old validator restart --home "$1" --at now
+  await old validator release --home "$1"
+  old validator status --home "$1" --wait 2m
 }
 
 # has_read USER LEDGER says whether that reader has credited each payment exactly once, and nothing else.
@@ -228,35 +242,22 @@ check_clients() {
   echo "All four readers credited each of $(find paid -type f | wc -l) payments once, and all four clients verified every receipt."
 }
 
-# This comes last, since readers of 0.3.0 cannot read a shared account's transaction.
-use_shared_account() {
-  step "Pay from a shared account"
-  new account create treasury --key alice --key bob --key carol --threshold 2 --ledger quill --from alice
-  new pay --ledger quill --from alice --to treasury --amount 1000
-  new pay --ledger quill --from treasury --sign-with alice --sign-with bob --to shop --amount 1 --memo quill-shared --json >paid/quill-shared
-  old pay --ledger quill --from alice --to shop --amount 1 --memo quill-last --json >paid/quill-last
-  for user in new-go new-ts; do await has_read $user quill; done
-}
-
 audit() {
   step "Audit"
   local histories=(load-*.history)
   lab new audit "${histories[@]/#/--history=}"
-  for user in old-go old-ts; do
-    ! grep -q quill-last $user/quill.events || has_read $user quill || fail "$user skipped a deposit"
-  done
 }
 
 senders=()
 build_programs
 start_network
+add_features
 start_clients
 leave_work_unfinished
 for validator in v0 v1 v2; do upgrade $validator; done
 move_to_new_rules
 finish_old_work
-use_new_features
+use_features
 check_clients
-use_shared_account
 audit
 step "The upgrade lost nothing"

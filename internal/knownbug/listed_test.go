@@ -21,6 +21,9 @@ func TestTheManualListsTheBugsThatTestsExpect(t *testing.T) {
 	}
 	expected, listed := map[string]bool{}, map[string]bool{}
 	require.NoError(t, fs.WalkDir(project, ".", func(path string, _ fs.DirEntry, err error) error {
+		if path == ".tools" { // bugs/run unpacks old releases there.
+			return fs.SkipDir
+		}
 		note(expected, `^bugs/\w+/(\w+-[\w-]+)\.py$`, path)
 		isClientTest := strings.HasPrefix(path, "web/client/test/") && strings.HasSuffix(path, ".test.ts")
 		if err != nil || !isClientTest && !strings.HasSuffix(path, "_test.go") {
