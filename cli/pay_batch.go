@@ -213,6 +213,10 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	checked := r.operationOfRows(ctx)
+	var guardOf func(*payouts.Payment) chain.Guard
+	if r.draft.Lifetime == client.DefaultLifetime {
+		guardOf = r.batch.UseWindows()
+	}
 	return r.batch.Pay(ctx, r.ledger, func(payment *payouts.Payment) (*chain.Tx, error) {
 		pay := r.pay(payment.To, payment.Amount)
 		if _, err := checked.Decode(pay.Body); err != nil {
@@ -220,6 +224,10 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 			return nil, payouts.ErrInvalidRow
 		}
 		r.draft.Operations = []chain.Operation{pay}
+		if guardOf != nil {
+			guard := guardOf(payment)
+			r.draft.Expiry, r.draft.Salt = guard.Expiry, &guard.Salt
+		}
 		return client.SignWith(ctx, r.ledger.Domain(), r.key.keys[0], r.draft)
 	}, func() {
 		if report := r.report(0); report.Paid < report.Rows {

@@ -31,6 +31,8 @@ type Event struct {
 // An EventPage is the next events, and how far the reader has got even if there were none.
 type EventPage struct {
 	Events []Event
+	// Sent is set if the filter asks for it.
+	Sent []*chain.Tx
 	// Cursor resumes after the page. Store it together with the events' effects, and each event
 	// takes effect exactly once.
 	Cursor Cursor
@@ -43,6 +45,8 @@ type EventFilter struct {
 	After Cursor
 	// Account, unless zero, keeps only events from or to it.
 	Account chain.Address
+	// Sent also gives the transactions of Account that succeeded, whose events need not name it. That reads every block's body.
+	Sent bool
 	// With Until, the events end at the first block that is not before it, even for a follower.
 	Period
 	// TrustIndex, with Account, reads only the past blocks that a node's index names, which saves minutes for each
@@ -102,6 +106,7 @@ func (l *Ledger) pagesOf(ctx context.Context, blocks []*Block, filter *EventFilt
 			return nil, err
 		}
 		needsBody[i] = block.Body == nil && len(matches[i]) > 0 && matches[i][0].Tx != chain.TxID{}
+		needsBody[i] = needsBody[i] || block.Body == nil && filter.wantsSent(block)
 	}
 	if err := l.addBodies(ctx, blocks, needsBody); err != nil {
 		return nil, err
@@ -112,8 +117,38 @@ func (l *Ledger) pagesOf(ctx context.Context, blocks []*Block, filter *EventFilt
 		if pages[i].Events, err = l.complete(ctx, block, matches[i]); err != nil {
 			return nil, err
 		}
+		if filter.wantsSent(block) {
+			if pages[i].Sent, err = l.sentIn(block, filter.Account); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return pages, nil
+}
+
+func (f *EventFilter) wantsSent(block *Block) bool {
+	return f.Sent && block.Header.TxCount > 0 && block.Header.Time >= f.Since
+}
+
+// sentIn returns an account's transactions that succeeded in a block.
+func (l *Ledger) sentIn(block *Block, account chain.Address) (sent []*chain.Tx, _ error) {
+	txs, err := chain.ParseTxs(l.domain.Network, block.Body.Txs)
+	if err != nil {
+		return nil, err
+	}
+	for i, tx := range txs {
+		if tx.Sender != account {
+			continue
+		}
+		result, err := block.Result(i)
+		if err != nil {
+			return nil, err
+		}
+		if result.Failure == "" {
+			sent = append(sent, tx)
+		}
+	}
+	return sent, nil
 }
 
 // addBodies fetches those that are needed, each run of neighbours together. Only a body has the memos.

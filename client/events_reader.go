@@ -293,7 +293,7 @@ func (r *eventReader) read(ctx context.Context) ([]EventPage, error) {
 		return r.readIndexed(ctx)
 	}
 	// Without an account every transaction matches, so every memo is needed.
-	span := BlockRange{From: r.filter.After.Height, Results: true, Body: r.filter.Account.IsZero(), Wait: followWait}
+	span := BlockRange{From: r.filter.After.Height, Results: true, Body: r.filter.Account.IsZero() || r.filter.Sent, Wait: followWait}
 	if r.isEnd {
 		span.Count = int(min(r.last-span.From+1, api.MaxPageBlocks))
 	}

@@ -30,6 +30,8 @@ type Draft struct {
 	// Expiry, unless zero, takes the place of Lifetime. However far ahead it is, a block can hold the
 	// transaction only in the chain.MaxTxLifetime before it.
 	Expiry chain.Time
+	// Salt, if set, takes the place of a random one. Equal drafts with an Expiry are then one transaction, which a ledger applies once.
+	Salt *uint32
 
 	// The rest need version 5 of Harbor's rules. docs/accounts.md explains them.
 
@@ -48,13 +50,15 @@ func Sign(domain chain.Domain, key Signer, draft Draft) (*chain.Tx, error) {
 	return SignWith(context.Background(), domain, key, draft)
 }
 
-// SignWith signs a draft without any node. Each call makes a different transaction, whose lifetime begins before the key is asked.
+// SignWith signs a draft without any node. Without a Salt each call makes a different transaction, whose lifetime begins before the key is asked.
 func SignWith(ctx context.Context, domain chain.Domain, key Signer, draft Draft) (*chain.Tx, error) {
 	tx, err := Unsigned(domain, key.AccountKey(), draft)
 	if err != nil {
 		return nil, err
 	}
-	signedAt.Add(tx.ID, time.Now())
+	if draft.Salt == nil {
+		signedAt.Add(tx.ID, time.Now())
+	}
 	if tx, err = Cosign(ctx, tx, chain.AsSender, append([]Signer{key}, draft.Cosigners...)...); err != nil {
 		return nil, err
 	}
@@ -122,6 +126,9 @@ func (draft *Draft) body(ledger chain.LedgerID) (*chain.TxBody, error) {
 		Ledger: ledger,
 		Guard:  chain.Guard{Expiry: cmp.Or(draft.Expiry, chain.TimeOf(time.Now().Add(lifetime))), Salt: rand.Uint32()},
 		MaxFee: draft.MaxFee, After: draft.After, Memo: draft.Memo, Operations: draft.Operations, Proposal: draft.Proposal,
+	}
+	if draft.Salt != nil {
+		body.Guard.Salt = *draft.Salt
 	}
 	if !draft.Payer.IsZero() {
 		body.Payer = &draft.Payer

@@ -20,7 +20,7 @@ What it finds goes into a journal under `outlays`, for every memo, so a home rea
 
 **What remains.**
 
-- A payment that still waits in a pool is in no block. So a restored home that runs within the old run's lifetime, two minutes at most, can miss it. So can two homes that pay one file at once.
+- A payment that still waits in a pool is in no block. [Another fix](bug-two-homes-pay-batch-twice.md) covers that.
 - Payments on a ledger of which this one is a copy are known only from the home.
 - A file in which every row's account or amount was changed repeats no payment, and is paid. Refusing every account that the memo has paid before would also stop each second payout without a memo.
 

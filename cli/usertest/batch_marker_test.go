@@ -4,9 +4,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"harbor/internal/host/home"
 )
 
 func TestARefusedRunOfAFinishedBatchLeavesItsPathFree(t *testing.T) {
@@ -39,4 +43,24 @@ func TestARestoredHomePaysNoBatchAgain(t *testing.T) {
 	require.NoError(t, errors.Join(os.RemoveAll(sh.home.Path("batches")), os.RemoveAll(sh.home.Path("outlays"))))
 	sh.refuse("has paid 1 of these rows", pay, path)
 	require.EqualValues(t, 100, sh.json("balance payee --ledger provider")["balance"])
+}
+
+func TestTwoHomesThatPayOneBatchAtOncePayItOnce(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--validators 1 --consumers 0")
+	sh.run("keys new payee")
+	other := shell{t, home.Home(t.TempDir())}
+	other.run("network join", sh.file(sh.run("network export")))
+	require.NoError(t, os.CopyFS(other.home.Path("keys"), os.DirFS(sh.home.Path("keys"))))
+	var paying sync.WaitGroup
+	for _, payer := range []shell{sh, other} {
+		path := payer.file("payee,100\npayee,100\n")
+		paying.Go(func() {
+			if _, failure, err := payer.try("pay --ledger provider --from alice --memo january --batch", path); err != nil {
+				assert.Contains(t, failure, "of these rows with the same memo")
+			}
+		})
+	}
+	paying.Wait()
+	require.EqualValues(t, 200, sh.json("balance payee --ledger provider")["balance"])
 }

@@ -31,33 +31,34 @@ type outlay struct {
 	Height  uint64
 }
 
-// outlaysIn returns what an account has paid in one block. A builder's `pay` may move other sums than it is given, as when it
-// keeps a commission. So what such a transaction asked for counts too.
-func outlaysIn(events []client.Event, account chain.Address, currency chain.Asset) (outlays []outlay) {
-	var asked outlay
-	for _, e := range events {
-		d := e.Deposit
-		if d == nil || e.From != account || e.Cause == nil {
-			continue
+// outlaysIn returns what an account has paid in one block. A builder's `pay` may keep a commission, or move the funds
+// later. So it counts as what it asked for, and only other transactions count as what they moved.
+func outlaysIn(page client.EventPage, account chain.Address, currency chain.Asset) (outlays []outlay) {
+	counted := map[chain.TxID]bool{}
+	for _, tx := range page.Sent {
+		for _, asked := range rowsOf(tx) {
+			counted[tx.ID] = true
+			outlays = append(outlays, outlay{purposeOf(tx.Memo, currency, asked), tx.ID, tx.Ledger, page.Cursor.Height - 1})
 		}
-		if wanted, isRow := rowOf(e.Cause); isRow && e.Cause.Sender == account && asked.ID != e.Tx {
-			asked = outlay{purposeOf(e.Cause.Memo, currency, wanted), e.Tx, e.Ledger, e.Height}
-			outlays = append(outlays, asked)
-		}
-		if moved := (outlay{purposeOf(d.Memo, d.Asset, row{d.To, d.Amount}), e.Tx, e.Ledger, e.Height}); moved != asked {
-			outlays = append(outlays, moved)
+	}
+	for _, e := range page.Events {
+		if d := e.Deposit; d != nil && e.From == account && e.Cause != nil && !counted[e.Tx] {
+			outlays = append(outlays, outlay{purposeOf(d.Memo, d.Asset, row{d.To, d.Amount}), e.Tx, e.Ledger, e.Height})
 		}
 	}
 	return outlays
 }
 
-// rowOf returns the row for which a batch in the ledger's own currency would have sent a transaction.
-func rowOf(tx *chain.Tx) (_ row, isRow bool) {
-	if len(tx.Operations) != 1 || tx.Operations[0].Kind != payments.Pay.Kind() {
-		return row{}, false
+// rowsOf returns a row for each operation of a transaction, if all of them are `pay`.
+func rowsOf(tx *chain.Tx) (rows []row) {
+	for _, operation := range tx.Operations {
+		payment, err := codec.Decode[payments.Payment](operation.Body)
+		if operation.Kind != payments.Pay.Kind() || err != nil {
+			return nil
+		}
+		rows = append(rows, row{payment.To, payment.Amount})
 	}
-	payment, err := codec.Decode[payments.Payment](tx.Operations[0].Body)
-	return row{payment.To, payment.Amount}, err == nil
+	return rows
 }
 
 // A stretch holds every outlay from the end of the last stretch up to a block.
@@ -65,33 +66,34 @@ type stretch struct {
 	Outlays []outlay
 	Ledger  chain.LedgerID
 	Before  uint64
+	// Time is that of its last block.
+	Time chain.Time
 }
 
 // stretchEvery is the most of a search that an interruption loses.
 const stretchEvery = 5 * time.Second
 
-// readOutlays returns what the sender has paid on a ledger, and on those that it took over.
-func (b *Batch) readOutlays(ctx context.Context, ledger *client.Ledger, search Search, progress func(chain.Time)) ([]outlay, error) {
-	r := outlayReader{ledger: ledger, currency: b.order.Currency, progress: progress, filter: client.EventFilter{
-		Account: b.order.From, Period: client.Period{Since: search.Since}, TrustIndex: search.TrustIndex,
-	}}
+// read returns what the sender has paid on a ledger, and on those that it took over.
+func (r outlayReader) read(ctx context.Context, b *Batch) (stretch, error) {
 	// A currency has the id of the first ledger of its line.
-	start := stretch{Ledger: b.order.Currency}
-	if search == (Search{}) {
-		name := fmt.Sprintf("%x-%d-%x", b.order.Network[:16], b.order.Currency, b.order.From[:])
+	start := stretch{Ledger: r.currency}
+	if r.filter.Since == 0 && !r.filter.TrustIndex {
+		name := fmt.Sprintf("%x-%d-%x", b.order.Network[:16], r.currency, b.order.From[:])
 		return r.readKept(ctx, filepath.Join(filepath.Dir(b.folder), "outlays", name), start)
 	}
-	if id := ledger.Domain().Ledger; id != start.Ledger {
-		genesis, err := ledger.Genesis(ctx)
+	if id := r.ledger.Domain().Ledger; id != start.Ledger {
+		genesis, err := r.ledger.Genesis(ctx)
 		if err != nil {
-			return nil, err
+			return stretch{}, err
 		}
-		if genesis.Time <= search.Since {
+		if genesis.Time <= r.filter.Since {
 			start.Ledger = id
 		}
 	}
-	return r.readOn(ctx, start, func(stretch) error { return nil })
+	return r.readOn(ctx, start, keepNothing)
 }
+
+func keepNothing(stretch) error { return nil }
 
 type outlayReader struct {
 	ledger   *client.Ledger
@@ -102,57 +104,57 @@ type outlayReader struct {
 
 // readKept keeps its stretches in a journal, so that a home reads each block once. Whatever a restore or damage takes
 // from that journal is read again, since each record ends where its outlays do.
-func (r outlayReader) readKept(ctx context.Context, path string, start stretch) (_ []outlay, err error) {
+func (r outlayReader) readKept(ctx context.Context, path string, start stretch) (_ stretch, err error) {
 	dir, err := awaitDir(ctx, path)
 	if err != nil {
-		return nil, err
+		return stretch{}, err
 	}
 	defer func() { err = errors.Join(err, dir.Close()) }()
 	journal, records, err := disk.OpenJournal(dir, journalFile)
 	if err != nil {
-		return nil, err
+		return stretch{}, err
 	}
 	defer func() { err = errors.Join(err, journal.Close()) }()
 	known := start
 	for _, record := range records {
 		next, err := codec.Decode[stretch](record)
 		if err != nil {
-			return nil, fmt.Errorf("%s cannot be read, and is safe to delete: %w", path, err)
+			return stretch{}, fmt.Errorf("%s cannot be read, and is safe to delete: %w", path, err)
 		}
-		known = stretch{append(known.Outlays, next.Outlays...), next.Ledger, next.Before}
+		known = stretch{append(known.Outlays, next.Outlays...), next.Ledger, next.Before, next.Time}
 	}
 	keep := func(s stretch) error { return journal.Append(codec.Encode(&s)) }
-	outlays, err := r.readOn(ctx, known, keep)
+	whole, err := r.readOn(ctx, known, keep)
 	if !errors.Is(err, client.ErrCursorUndone) {
-		return outlays, err
+		return whole, err
 	}
 	if err := journal.Reset(); err != nil {
-		return nil, err
+		return stretch{}, err
 	}
 	return r.readOn(ctx, start, keep)
 }
 
 // readOn returns the outlays that are known, and all that were saved after them and before the call.
-func (r outlayReader) readOn(ctx context.Context, known stretch, keep func(stretch) error) ([]outlay, error) {
+func (r outlayReader) readOn(ctx context.Context, known stretch, keep func(stretch) error) (stretch, error) {
 	r.filter.After = client.Cursor{Height: known.Before, Ledger: known.Ledger, OnProvider: known.Ledger == chain.ProviderID}
 	kept, keptAt := len(known.Outlays), time.Now()
 	keepRest := func() error {
-		rest := stretch{known.Outlays[kept:], known.Ledger, known.Before}
+		rest := stretch{known.Outlays[kept:], known.Ledger, known.Before, known.Time}
 		kept, keptAt = len(known.Outlays), time.Now()
 		return keep(rest)
 	}
 	for page, err := range r.ledger.Events(ctx, r.filter) {
 		if err != nil {
-			return nil, err
+			return stretch{}, err
 		}
-		known.Outlays = append(known.Outlays, outlaysIn(page.Events, r.filter.Account, r.currency)...)
-		known.Ledger, known.Before = page.Cursor.Ledger, page.Cursor.Height
+		known.Outlays = append(known.Outlays, outlaysIn(page, r.filter.Account, r.currency)...)
+		known.Ledger, known.Before, known.Time = page.Cursor.Ledger, page.Cursor.Height, max(known.Time, page.Time)
 		if time.Since(keptAt) >= stretchEvery && page.Time != 0 {
 			if err := keepRest(); err != nil {
-				return nil, err
+				return stretch{}, err
 			}
 			r.progress(page.Time)
 		}
 	}
-	return known.Outlays, keepRest()
+	return known, keepRest()
 }

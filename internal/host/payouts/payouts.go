@@ -45,6 +45,8 @@ type Payment struct {
 	open *chain.Tx
 	// ledger is the one that its newest transaction was for.
 	ledger chain.LedgerID
+	// salt is that of its newest transaction.
+	salt uint32
 }
 
 // An Outcome is what became of a payment's newest transaction.
@@ -108,6 +110,9 @@ type Batch struct {
 	meantAgain map[chain.TxID]bool
 	// unchecked has the ledgers of which this run could not learn what a takeover has undone.
 	unchecked []chain.LedgerID
+	searched  searched
+	// usesWindows means that the signer takes its guards from the batch.
+	usesWindows bool
 }
 
 // Open takes up an order where its last run in this home stopped. If another process is paying a batch of
@@ -228,9 +233,11 @@ func (b *Batch) Pay(ctx context.Context, ledger *client.Ledger, sign func(*Payme
 }
 
 func (b *Batch) payDue(ctx context.Context, ledger *client.Ledger, sign func(*Payment) (*chain.Tx, error), progress func()) error {
-	due := b.due()
-	for range mostTries {
-		for group := range slices.Chunk(due, atOnce) {
+	for group := range slices.Chunk(b.due(), atOnce) {
+		for try := 0; try < mostTries && len(group) > 0; try++ {
+			if err := b.enterWindow(ctx, try > 0); err != nil {
+				return err
+			}
 			if err := b.prepare(group, sign); err != nil {
 				return err
 			}
@@ -238,8 +245,8 @@ func (b *Batch) payDue(ctx context.Context, ledger *client.Ledger, sign func(*Pa
 				return err
 			}
 			progress()
+			group = slices.DeleteFunc(group, func(p *Payment) bool { return p.Status != api.StatusExpired })
 		}
-		due = slices.DeleteFunc(due, func(p *Payment) bool { return p.Status != api.StatusExpired })
 	}
 	return nil
 }
@@ -252,7 +259,7 @@ var ErrInvalidRow = errors.New("no ledger would take the payment")
 func (b *Batch) prepare(group []*Payment, sign func(*Payment) (*chain.Tx, error)) error {
 	for _, p := range group {
 		tx, err := sign(p)
-		// Rows that are alike differ only by a random salt, and one receipt would count for both.
+		// Rows that are alike may differ only by a random salt, and one receipt would count for both.
 		for err == nil && b.signed[tx.ID] {
 			tx, err = sign(p)
 		}
@@ -263,7 +270,7 @@ func (b *Batch) prepare(group []*Payment, sign func(*Payment) (*chain.Tx, error)
 			return err
 		}
 		b.signed[tx.ID] = true
-		p.open, p.ledger, p.Outcome = tx, tx.Ledger, Outcome{Status: api.StatusUnknown, ID: tx.ID}
+		p.open, p.ledger, p.salt, p.Outcome = tx, tx.Ledger, tx.Guard.Salt, Outcome{Status: api.StatusUnknown, ID: tx.ID}
 	}
 	if err := b.record.note(stillOpen(group)); err != nil {
 		return err

@@ -4,8 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"harbor/api"
+	"harbor/apps/items"
+	"harbor/apps/lending"
+	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/client"
 )
@@ -23,10 +27,48 @@ type Search struct {
 //
 // Such rows are shown as paid, but not recorded or passed over, since the earlier payment may have been for something else.
 func (b *Batch) CheckLedger(ctx context.Context, ledger *client.Ledger, search Search, progress func(reached chain.Time)) error {
-	outlays, err := b.readOutlays(ctx, ledger, search, progress)
-	if err != nil {
-		return fmt.Errorf("%v cannot be searched for earlier payments of these rows (if old blocks are gone, give the day on which the file was made as --search-since): %w", ledger, err)
+	if search.TrustIndex && ledger.Domain().Ledger != chain.ProviderID {
+		name, err := ledger.Application(ctx)
+		if err != nil {
+			return err
+		}
+		// An index holds what events name, and a builder's `pay` need not name its sender.
+		search.TrustIndex = slices.Contains([]string{payments.Application.Name, items.Application.Name, lending.Application.Name}, name)
 	}
+	reader := outlayReader{ledger: ledger, currency: b.order.Currency, progress: progress, filter: client.EventFilter{
+		Account: b.order.From, Sent: true, Period: client.Period{Since: search.Since}, TrustIndex: search.TrustIndex,
+	}}
+	found, err := reader.read(ctx, b)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%v cannot be searched for earlier payments of these rows (if old blocks are gone, give the day on which the file was made as --search-since): %w", ledger, err)
+	case search.Since > found.Time:
+		return fmt.Errorf("--search-since begins at %v, after the newest block of %v, of %v, so nothing was searched and %w; give the day on which the file was made",
+			search.Since, ledger, found.Time, ErrOverlap)
+	}
+	b.searched = searched{reader, found, time.Now()}
+	return b.checkOutlays()
+}
+
+// searched is how far a run has read the ledger, and when.
+type searched struct {
+	reader outlayReader
+	stretch
+	at time.Time
+}
+
+// searchOn is CheckLedger for the blocks that have come since.
+func (b *Batch) searchOn(ctx context.Context) error {
+	reader := b.searched.reader
+	found, err := reader.readOn(ctx, b.searched.stretch, keepNothing)
+	if err != nil {
+		return fmt.Errorf("%v cannot be searched for another run's payments of these rows: %w", reader.ledger, err)
+	}
+	b.searched = searched{reader, found, time.Now()}
+	return b.checkOutlays()
+}
+
+func (b *Batch) checkOutlays() error {
 	due, own := map[purpose][]*Payment{}, map[chain.TxID]bool{}
 	for _, p := range b.Payments {
 		if own[p.ID] = true; !p.MayBePaid() {
@@ -39,7 +81,7 @@ func (b *Batch) CheckLedger(ctx context.Context, ledger *client.Ledger, search S
 		advice = b.advice()
 	}
 	var repeated []*Payment
-	for _, o := range outlays {
+	for _, o := range b.searched.Outlays {
 		if alike := due[o.Purpose]; len(alike) > 0 && !own[o.ID] && !b.meantAgain[o.ID] {
 			p := alike[0]
 			p.Outcome, p.ledger = Outcome{Status: api.StatusSucceeded, ID: o.ID, Height: o.Height}, o.Ledger
@@ -51,5 +93,5 @@ func (b *Batch) CheckLedger(ctx context.Context, ledger *client.Ledger, search S
 	}
 	first := slices.MinFunc(repeated, func(a, b *Payment) int { return a.Row - b.Row })
 	return fmt.Errorf("%v shows that the sender has paid %d of these rows with the same memo, such as row %d by transaction %v, and no batch of this home has a record of that, so %w; %s",
-		ledger, len(repeated), first.Row, first.ID, ErrOverlap, advice)
+		b.searched.reader.ledger, len(repeated), first.Row, first.ID, ErrOverlap, advice)
 }

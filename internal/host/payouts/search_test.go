@@ -138,11 +138,39 @@ func TestAPaymentCountsOnceForItsRowWhateverCommissionIsKept(t *testing.T) {
 		return client.Event{Tx: tx.ID, Cause: tx, Event: chain.Event{From: tx.Sender}, Deposit: &client.Deposit{Asset: 1, To: to, Amount: amount}}
 	}
 	house := chain.Address{8}
-	for _, events := range [][]client.Event{{moved(bob, 100)}, {moved(house, 1), moved(bob, 99)}, {moved(house, 1), moved(bob, 100)}} {
+	for _, events := range [][]client.Event{nil, {moved(bob, 100)}, {moved(house, 1), moved(bob, 99)}, {moved(house, 1), moved(bob, 100)}} {
 		counts := map[purpose]int{}
-		for _, o := range outlaysIn(events, tx.Sender, 1) {
+		for _, o := range outlaysIn(client.EventPage{Events: events, Sent: []*chain.Tx{tx}}, tx.Sender, 1) {
 			counts[o.Purpose]++
 		}
-		require.Equal(t, 1, counts[purposeOf("", 1, row{bob, 100})])
+		require.Equal(t, map[purpose]int{purposeOf("", 1, row{bob, 100}): 1}, counts)
 	}
+}
+
+func TestAPayThatMovesNothingYetCountsForItsRow(t *testing.T) {
+	book := app.NewOperation(payments.Pay.Kind(), func(_ *app.Context, p payments.Payment) error {
+		if p.Amount == 2 {
+			return app.ErrInvalid
+		}
+		return nil
+	})
+	n := servertest.NewOf(t, ledgertest.Config{
+		Start: chain.TimeOf(time.Now().Add(-time.Hour)), Consumers: []string{"quill"},
+		Application: &app.Application{Name: "orders", Version: 1, Operations: []app.AnyOperation{book}},
+	})
+	payBob(n, 1)
+	payBob(n, 2)
+	for search, port := range map[Search]*servertest.Port{{}: n.Serve("quill"), {TrustIndex: true}: n.ServeIndexed("quill", 4)} {
+		quill := connect(t, n, map[string]*servertest.Port{"quill": port}).Open("quill", 1, 1)
+		paid, err := checkLedger(t, home.Home(t.TempDir()), toBob(n.Checkpoint().Network, 1, 2), quill, search)
+		require.ErrorIs(t, err, ErrOverlap)
+		require.Equal(t, []int{1}, paid, "the other has failed")
+	}
+}
+
+func TestASearchCannotBeginAfterTheNewestBlock(t *testing.T) {
+	n := servertest.New(t, time.Hour)
+	quill := connect(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
+	_, err := checkLedger(t, home.Home(t.TempDir()), toBob(n.Checkpoint().Network, 1), quill, Search{Since: payBob(n, 1).Add(chain.Day)})
+	require.ErrorContains(t, err, "after the newest block")
 }

@@ -1,0 +1,66 @@
+package payouts
+
+import (
+	"context"
+	"hash/crc32"
+	"time"
+
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/sleep"
+)
+
+// Two homes may pay one batch at once, and neither can see what the other has in a pool. So the ledger's time is cut into
+// windows, within which every home makes the same transaction for a row. It expires with its window, and a run signs for
+// a window only once it has searched every block of the earlier ones. See journal/bug-two-homes-pay-batch-twice.md.
+const (
+	window = chain.Time(client.DefaultLifetime / time.Millisecond)
+	// leastLeft is the part of a window in which a transaction would hardly be saved.
+	leastLeft = 5 * time.Second
+	// saltsPerTry exceeds MostPayments, so that no two rows of a batch get the same salt.
+	saltsPerTry = 1 << 18
+)
+
+// UseWindows returns the guard that a signer must give a payment's next transaction. Call it after CheckLedger.
+func (b *Batch) UseWindows() func(*Payment) chain.Guard {
+	b.usesWindows = true
+	// With the name, another file's row is another payment.
+	first := crc32.ChecksumIEEE([]byte(b.Name))
+	return func(p *Payment) chain.Guard {
+		guard := chain.Guard{Expiry: b.windowEnd(), Salt: first + uint32(p.place)}
+		// It has failed in this window, as every home learns before it goes on to the next salt.
+		if p.ID.Expiry() == guard.Expiry && p.ledger == b.searched.reader.ledger.Domain().Ledger {
+			guard.Salt = p.salt + saltsPerTry
+		}
+		return guard
+	}
+}
+
+// windowEnd is that of the window which the search has reached.
+func (b *Batch) windowEnd() chain.Time { return (b.searched.Time + window - 1) / window * window }
+
+// enterWindow searches on until enough of a window is left. Only the ledger's time counts, since homes' clocks differ.
+func (b *Batch) enterWindow(ctx context.Context, hasExpired bool) error {
+	if !b.usesWindows {
+		return nil
+	}
+	if hasExpired {
+		if err := b.searchOn(ctx); err != nil {
+			return err
+		}
+	}
+	left := b.windowEnd().Std().Sub(b.searched.Time.Std()) - time.Since(b.searched.at)
+	if left >= leastLeft {
+		return nil
+	}
+	// A search fails if the ledger has stopped.
+	for ending := b.windowEnd(); b.windowEnd() == ending; left = 0 {
+		if !sleep.For(ctx, max(left, lockPoll)) {
+			return context.Cause(ctx)
+		}
+		if err := b.searchOn(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}

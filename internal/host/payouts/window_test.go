@@ -1,0 +1,103 @@
+package payouts
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/api"
+	"harbor/app"
+	"harbor/apps/payments"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/host/home"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server/servertest"
+)
+
+// searchedBatch opens an order in a new home, and returns its signer too.
+func searchedBatch(t *testing.T, order Order, ledger *client.Ledger) (*Batch, func(*Payment) (*chain.Tx, error)) {
+	b, err := Open(t.Context(), home.Home(t.TempDir()), order, nil)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, b.Close()) })
+	require.NoError(t, b.CheckLedger(t.Context(), ledger, Search{}, func(chain.Time) {}))
+	guardOf := b.UseWindows()
+	return b, func(p *Payment) (*chain.Tx, error) {
+		guard, pay := guardOf(p), payments.Pay.With(payments.Payment{To: p.To, Amount: p.Amount})
+		return client.Sign(ledger.Domain(), alice, client.Draft{Operations: []chain.Operation{pay}, Expiry: guard.Expiry, Salt: &guard.Salt})
+	}
+}
+
+// quillInAWindow returns a ledger that is an hour old, and at the start of a window.
+func quillInAWindow(t *testing.T) (*servertest.Network, *client.Ledger) {
+	n := servertest.NewOf(t, ledgertest.Config{
+		Settings: chain.DefaultSettings(), Start: chain.TimeOf(time.Now().Add(-time.Hour).Truncate(time.Minute)), Consumers: []string{"quill"},
+	})
+	n.Edit(func(n *ledgertest.Network) { n.Step() })
+	return n, connect(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
+}
+
+func TestTwoHomesThatSeeNothingOfEachOtherSignTheSameTransactions(t *testing.T) {
+	n, quill := quillInAWindow(t)
+	idsOf := func(amounts ...uint64) (ids []chain.TxID) {
+		n.Edit(func(n *ledgertest.Network) { n.Step() })
+		b, sign := searchedBatch(t, toBob(n.Checkpoint().Network, amounts...), quill)
+		require.NoError(t, b.prepare(b.due(), sign))
+		for _, p := range b.Payments {
+			ids = append(ids, p.ID)
+		}
+		return ids
+	}
+	first := idsOf(1, 2, 2)
+	require.ElementsMatch(t, first, idsOf(2, 1, 2))
+	require.NotEqual(t, first[1], first[2], "rows that are alike are two payments")
+	require.NotEqual(t, first[0], idsOf(1, 3)[0], "so are those of two files")
+}
+
+func TestAWindowIsEnteredOnlyAfterTheLastOneIsSearched(t *testing.T) {
+	for _, hasExpired := range []bool{true, false} {
+		n, quill := quillInAWindow(t)
+		b, sign := searchedBatch(t, toBob(n.Checkpoint().Network, 1), quill)
+		payBob(n, 1)
+		n.Edit(func(n *ledgertest.Network) { n.Run(chain.Minute) })
+		if !hasExpired {
+			b.searched.at = b.searched.at.Add(-time.Minute)
+		}
+		tx, err := sign(b.Payments[0])
+		require.NoError(t, err)
+		require.Less(t, tx.ID.Expiry(), b.searched.Time+window)
+		require.ErrorIs(t, b.enterWindow(t.Context(), hasExpired), ErrOverlap)
+	}
+}
+
+func TestARowThatHasFailedGetsAnotherTransactionInTheSameWindow(t *testing.T) {
+	n, quill := quillInAWindow(t)
+	b, sign := searchedBatch(t, toBob(n.Checkpoint().Network, 1), quill)
+	p := b.Payments[0]
+	require.NoError(t, b.prepare(b.due(), sign))
+	failed := p.ID
+	p.open, p.Status = nil, api.StatusFailed
+	next, err := sign(p)
+	require.NoError(t, err)
+	require.NotEqual(t, failed, next.ID)
+	require.Equal(t, failed.Expiry(), next.ID.Expiry())
+}
+
+func TestTwoHomesPayEachRowOnce(t *testing.T) {
+	n := servertest.New(t, time.Minute)
+	n.Run()
+	quill := connect(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
+	order := toBob(n.Checkpoint().Network, 1, 2, 2)
+	one, signOne := searchedBatch(t, order, quill)
+	other, signOther := searchedBatch(t, order, quill)
+	require.NoError(t, one.Pay(t.Context(), quill, signOne, func() {}))
+	require.Empty(t, one.Unpaid())
+	// It has the same receipts, unless a window has ended meanwhile.
+	if err := other.Pay(t.Context(), quill, signOther, func() {}); err != nil {
+		require.ErrorIs(t, err, ErrOverlap)
+	}
+	held, err := client.Query(t.Context(), quill, app.Balance, app.BalanceRequest{Account: bob})
+	require.NoError(t, err)
+	require.EqualValues(t, ledgertest.Funds+5, held.Value)
+}
