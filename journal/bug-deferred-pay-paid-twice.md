@@ -7,7 +7,7 @@ Found by an independent tester (a model).
 **Cause.** The search looked at a transaction only if one of its events moved the sender's funds.
 
 **Fix.** `EventFilter.Sent` gives the account's successful transactions, whatever their events, and the search takes its rows from those.
-A node's index holds only the accounts that events name, so `--trust-index` now has no effect on a builder's application. The first version overlooked that, and the test caught it.
+A node's index holds only the accounts that events name, so `--trust-index` now has no effect on a builder's application. The first version overlooked that, and the test caught it. An application that takes a built-in one's name still passes for it here.
 
 Refusing batches on every ledger with a builder's `pay` would have been shorter, but those work today.
 

@@ -50,8 +50,10 @@ func TestTwoHomesThatPayOneBatchAtOncePayItOnce(t *testing.T) {
 	sh := startDevnet(t, "--validators 1 --consumers 0")
 	sh.run("keys new payee")
 	other := shell{t, home.Home(t.TempDir())}
-	other.run("network join", sh.file(sh.run("network export")))
-	require.NoError(t, os.CopyFS(other.home.Path("keys"), os.DirFS(sh.home.Path("keys"))))
+	network := filepath.Join(t.TempDir(), "network.json")
+	sh.run("network export", network)
+	other.run("network join", network)
+	require.NoError(t, os.Symlink(sh.home.Path("keys"), other.home.Path("keys")))
 	var paying sync.WaitGroup
 	for _, payer := range []shell{sh, other} {
 		path := payer.file("payee,100\npayee,100\n")

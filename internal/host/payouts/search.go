@@ -28,12 +28,13 @@ type Search struct {
 // Such rows are shown as paid, but not recorded or passed over, since the earlier payment may have been for something else.
 func (b *Batch) CheckLedger(ctx context.Context, ledger *client.Ledger, search Search, progress func(reached chain.Time)) error {
 	if search.TrustIndex && ledger.Domain().Ledger != chain.ProviderID {
-		name, err := ledger.Application(ctx)
+		// The payer trusts this node.
+		described, err := ledger.DescribeUnverified(ctx)
 		if err != nil {
 			return err
 		}
 		// An index holds what events name, and a builder's `pay` need not name its sender.
-		search.TrustIndex = slices.Contains([]string{payments.Application.Name, items.Application.Name, lending.Application.Name}, name)
+		search.TrustIndex = slices.Contains([]string{payments.Application.Name, items.Application.Name, lending.Application.Name}, described.Name)
 	}
 	reader := outlayReader{ledger: ledger, currency: b.order.Currency, progress: progress, filter: client.EventFilter{
 		Account: b.order.From, Sent: true, Period: client.Period{Since: search.Since}, TrustIndex: search.TrustIndex,
