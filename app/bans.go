@@ -34,7 +34,12 @@ func (c *Context) checkBans(books *View, m *Movement) error {
 		return ErrPaused.Because("the issuer has paused asset %d", m.Asset)
 	}
 	for _, account := range [...]chain.Address{m.From, m.To} {
-		if bans.Has(books, Ban{m.Asset, account}) && (m.Asset != c.run.currency || !c.cannotBeFrozen(account)) {
+		switch {
+		case !bans.Has(books, Ban{m.Asset, account}):
+		case m.Asset == c.run.currency && c.cannotBeFrozen(account):
+			// It was frozen under earlier rules, or before the application named it.
+			rule(c.bank(), account, false)
+		default:
 			return ErrFrozen.Because("the issuer of asset %d has frozen %v", m.Asset, account)
 		}
 	}
@@ -42,7 +47,7 @@ func (c *Context) checkBans(books *View, m *Movement) error {
 }
 
 // cannotBeFrozen is true of the application's own accounts. Nobody could pay the application what it owes, while its deadlines
-// would run on. One may have been frozen under earlier rules, or before the application named it.
+// would run on.
 func (c *Context) cannotBeFrozen(account chain.Address) bool {
 	isOwn := c.run.application.IsKeyless
 	return c.Rules >= chain.GuardedRules && isOwn != nil && !IsUnopened(&c.View, account) && isOwn(&c.View, account)

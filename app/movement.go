@@ -31,8 +31,8 @@ func (c *Context) permit(kind string, asset chain.Asset, from, to chain.Address,
 			return err
 		}
 	}
-	// What an application gives from its own accounts is a fee, and the provider judges other ledgers' currencies.
-	if to != feePool || kind == MoveDeparture || from != c.Sender || !c.run.books(c.Moment).isOwn(asset) {
+	// What an application gives from its own accounts is a fee.
+	if to != feePool || kind == MoveDeparture || from != c.Sender {
 		return nil
 	}
 	return c.checkGift(asset)

@@ -108,11 +108,6 @@ var PayAsset = NewOperation("harbor-pay", func(c *Context, p AssetPayment) error
 	if err := c.CheckPayee(p.To); err != nil {
 		return err
 	}
-	if p.To == feePool && !guest.IsInside {
-		if err := c.checkGift(p.Asset); err != nil {
-			return err
-		}
-	}
 	return c.TransferAsset(c.Sender, p.To, p.Asset, p.Amount)
 }).SinceRules(AssetRules).Spending(func(v *View, p AssetPayment) uint64 { return v.ownPart(p.Asset, p.Amount) })
 

@@ -54,6 +54,7 @@ func TestAFreezeOfAnApplicationsAccountEndsWithVersionFive(t *testing.T) {
 	usd.MoveTo = chain.GuardedRules
 	w.Run(2 * chain.Second)
 	w.must(usd, "bob", putIn.With(1))
+	require.Empty(t, frozenOn(usd, usd.ID()))
 }
 
 func TestASuccessorsOwnIDNamesItsCurrencysBans(t *testing.T) {

@@ -47,7 +47,7 @@ func commonCheckers(r *record, t *timeline) ([]checker, *funds) {
 		newAgreement(r.genesis, r.sightings), newQuorums(r.genesis, t),
 		newReceipts(r.history), newOnce(r.history), money, newReads(r.history, money),
 		&assets{counter: counter{invariant: Transfers}, account: r.account, late: r.late},
-		&issuer{counter{invariant: Supply}, r.first.currency, maps.Clone(r.first.bans), r.late}, newConsent(r.first),
+		&issuer{counter{invariant: Supply}, r.first.currency, maps.Clone(r.first.bans), r.late, nil}, newConsent(r.first),
 	}, money
 }
 

@@ -18,9 +18,15 @@ type issuer struct {
 	currency app.CurrencyReport
 	bans     map[app.Ban]struct{}
 	late     *statement
+	// inherited are the bans from before version 6 of the rules, which ends that of an application's own account as it is used.
+	inherited map[app.Ban]struct{}
 }
 
 func (i *issuer) check(b *block) error {
+	if b.rules >= chain.GuardedRules && i.inherited == nil {
+		i.inherited = map[app.Ban]struct{}{}
+		maps.Copy(i.inherited, i.bans)
+	}
 	for at, result := range b.results {
 		// signed holds the issuer's operations that no event has answered yet.
 		var signed []chain.Operation
@@ -53,7 +59,9 @@ func (i *issuer) follow(events []chain.Event, signed *[]chain.Operation) error {
 	case chain.EventAssetMoved:
 		return i.checkFree(ban.Asset, events)
 	case chain.DecreeFreeze, chain.DecreeUnfreeze, chain.DecreePause, chain.DecreeResume:
-		if ban.Asset == i.currency.Asset && !take(signed, ordering(ban, isInForce)) {
+		_, isInherited := i.inherited[ban]
+		delete(i.inherited, ban)
+		if ban.Asset == i.currency.Asset && !take(signed, ordering(ban, isInForce)) && (!isInherited || e.Kind != chain.DecreeUnfreeze) {
 			return fmt.Errorf("the issuer did not sign for an event %s", e.Kind)
 		}
 		if delete(i.bans, ban); isInForce {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/app"
+	"harbor/apps/lending"
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/internal/ledger/ledgertest"
@@ -45,4 +46,23 @@ func TestEveryMintedUnitIsTheIssuersAndNoFrozenFundsMove(t *testing.T) {
 		_, err := r.audit()
 		require.ErrorContains(t, err, forgery.want)
 	}
+}
+
+func TestAnOldFreezeOfAnApplicationsAccountEndsWithoutTheIssuer(t *testing.T) {
+	r := found(t, ledgertest.Config{
+		Consumers: []string{"quill"}, Rules: chain.ProvenRules, Application: lending.Application,
+		Issues: map[string]app.Issue{"quill": {Issuer: ledgertest.Address("alice"), Cap: chain.MaxAmount}},
+	})
+	r.net.Run(5 * chain.Second)
+	quill := r.net.Consumer("quill")
+	quill.Send("alice", app.Freeze.With(app.Freezing{Account: lending.Pool, Frozen: true}))
+	r.net.Run(2 * chain.Second)
+	quill.MoveTo = chain.GuardedRules
+	r.net.Run(2 * chain.Second)
+	deposit := quill.Send("bob", lending.Deposit.With(lending.Sum{Amount: 5}))
+	r.net.Run(2 * chain.Second)
+	require.Empty(t, deposit.Failure)
+	r.take(t)
+	_, err := r.audit()
+	require.NoError(t, err)
 }

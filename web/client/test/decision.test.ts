@@ -51,16 +51,16 @@ function counting(t: TestContext, proofMs = 0) {
 test("callers share a proof, and it is renewed before it runs out", async (t) => {
   const { inquiry, clocks } = counting(t);
   assert.deepEqual(await Promise.all([inquiry.recent(), inquiry.recent()]), [1, 1]);
-  clocks.steady += 6000;
+  clocks.steady += 3000;
   assert.deepEqual([await inquiry.recent(), await inquiry.recent()], [1, 2]);
 });
 
 test("neither a clock that is set back nor a machine's sleep keeps an answer alive", async (t) => {
   const { inquiry, clocks } = counting(t);
   await inquiry.recent();
-  Object.assign(clocks, { steady: 11_000, wall: -60_000 });
+  Object.assign(clocks, { steady: 6000, wall: -60_000 });
   assert.equal(await inquiry.recent(), 2);
-  clocks.wall += 11_000;
+  clocks.wall += 6000;
   assert.equal(await inquiry.recent(), 3);
 });
 
