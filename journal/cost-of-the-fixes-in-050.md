@@ -13,4 +13,20 @@ They were timed together, and not one by one.
 
 The median p99 rose by 8 ms, which is within the old release's range. Every run saved all 78,000 transactions, and passed the audit.
 
-A freeze, a quick ledger and the full 1,950 nodes were not timed. One fix has a known price: [a module's ledger has half the work](bug-slow-module-bans-slower-validator.md#the-cost).
+## After the fixes for links and admission, and through a freeze
+
+Release 0.4.0 and ea2ad92b ran in turn on the same kind of machine, with the same network and load, for 65 s. From second 35 to 50, every fifth validator was frozen on both ledgers (`harbor-lab fault pause`), which is 30 of 150.
+Each cell is the p99 in ms, of 0.4.0 and then of the new code.
+
+| Pair | First 9 s | Calm | Frozen | After the thaw | Longest gap after the thaw |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 1,223, 1,135 | 1,143, 1,127 | 1,327, **1,703** | 1,159, 1,135 | 1,356, **1,649** |
+| 2 | 1,143, 1,119 | 1,127, 1,127 | 1,247, 1,215 | 1,135, 1,135 | 1,235, 1,253 |
+| 3 | 1,127, 1,135 | 1,135, 1,127 | 1,239, 1,303 | 1,143, 1,191 | 1,205, 1,320 |
+
+Calm waits are unchanged. Through the freeze the median rose by 56 ms, and one run was 376 ms worse than any of 0.4.0's. Each run draws other keys and so other leaders, and three runs cannot tell that from a cost. It was not traced.
+Every run saved all 130,000 transactions, and passed the audit. The machine's processor time was 819 to 947 s for 0.4.0, and 841 to 860 s after.
+
+## Not timed
+
+A quick ledger and the full 1,950 nodes were not timed. One fix has a known price: [a module's ledger has half the work](bug-slow-module-bans-slower-validator.md#the-cost).
