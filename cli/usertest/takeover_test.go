@@ -201,7 +201,7 @@ func TestOneNodeIsEnoughToExportADeadLedger(t *testing.T) {
 	sh.run("consumer launch votes --app tally --from alice --fund alice=5")
 	added := sh.json("tx call --ledger votes --from alice add 5")["height"]
 	path := filepath.Join(t.TempDir(), "state")
-	hanging := sh.command("tx call --ledger votes --from alice hang {}")
+	hanging := sh.command("tx call --ledger votes --from alice add 16")
 	require.NoError(t, hanging.Start())
 	t.Cleanup(func() { _ = hanging.Wait() }) // The test's end kills it.
 	sh.await("the handler is stuck", func() bool { return strings.Contains(fmt.Sprint(sh.status("votes")["problem"]), "stuck") })

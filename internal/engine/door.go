@@ -96,7 +96,7 @@ func (d *Door) Recheck(raw [][]byte) *Batch { return d.check(raw, false, mempool
 
 func (d *Door) check(raw [][]byte, backlog bool, origin mempool.Origin) *Batch {
 	sieve := d.openSieve()
-	sieve.Origin = origin
+	sieve.Origin, sieve.IsFirst = origin, origin == mempool.NotAdopted
 	gate := sieve.Gate
 	defer gate.Close()
 	b := &Batch{Admissions: make([]Admission, len(raw)), origin: origin, candidates: d.verifier.Screen(raw, sieve, d.clients, intake.SenderOf, backlog)}

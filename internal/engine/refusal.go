@@ -62,7 +62,7 @@ var refusalCodes = []struct {
 	{ledger.ErrWrongLedger, RefusedLedger}, {ledger.ErrExpired, RefusedExpired},
 	{ledger.ErrExpiryTooFar, RefusedExpiryTooFar}, {ledger.ErrFeeTooLow, RefusedFee},
 	{ledger.ErrUnknownSender, RefusedUnknownSender}, {ledger.ErrOperation, RefusedOperation},
-	{ledger.ErrPastLease, RefusedHalted}, {ledger.ErrUnauthorized, RefusedUnauthorized},
+	{ledger.ErrPastLease, RefusedHalted}, {ledger.ErrUnauthorized, RefusedUnauthorized}, {ledger.ErrUnrehearsed, RefusedPoolFull},
 }
 
 // RefusalCode returns the code for the reason why no block can hold a transaction.

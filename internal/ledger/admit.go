@@ -29,12 +29,15 @@ type Gate struct {
 	machine *Machine
 	version *state.Version
 	view    *app.View
+	clock   chain.Time
 	latest  chain.Time
 	decoder decoder
 	hints   *app.Hints
 	// hasCredits is false if no account has fee credit.
 	hasCredits bool
 	authority  authority
+
+	hasFailedRehearsal bool
 }
 
 // OpenGate takes the newest state, for a next block at about the time of clock. The caller closes it.
@@ -43,7 +46,7 @@ func (m *Machine) OpenGate(clock chain.Time) *Gate {
 	version.TrustChecksums()
 	view := app.NewUnmeteredView(version, app.Namespace, head.Moment())
 	return &Gate{
-		Head: head, machine: m, version: version, view: view, hasCredits: view.HasFeeCredits(),
+		Head: head, machine: m, version: version, view: view, clock: clock, hasCredits: view.HasFeeCredits(),
 		authority: authority{head: head, view: view, hasRekeyed: app.HasRekeyed(view), role: m.rules.Role},
 		latest:    max(clock, head.Time+1).Add(head.Settings.ClockAllowance),
 	}
@@ -74,17 +77,22 @@ type Pledge struct {
 
 // Admit tells whether the next block could hold a transaction, leaving aside what it must follow.
 func (g *Gate) Admit(tx *chain.Tx) (pledge Pledge, err error) {
-	if err := g.Head.checkEnvelope(tx, g.Head.Time+1, g.latest); err != nil {
+	if err := g.checkEntry(tx); err != nil {
 		return Pledge{}, err
-	}
-	if g.machine.rules.Watch.barsEntry(tx) {
-		return Pledge{}, errQuarantined
 	}
 	fault := app.CatchSandboxFault(func() { runFor(tx, func() { pledge, err = g.admit(tx) }) })
 	if g.version.Check(); fault != nil {
 		return Pledge{}, fault
 	}
 	return pledge, err
+}
+
+func (g *Gate) checkEntry(tx *chain.Tx) error {
+	err := g.Head.checkEnvelope(tx, g.Head.Time+1, g.latest)
+	if err == nil && g.machine.rules.Watch.barsEntry(tx) {
+		return errQuarantined
+	}
+	return err
 }
 
 func (g *Gate) admit(tx *chain.Tx) (Pledge, error) {
@@ -95,7 +103,7 @@ func (g *Gate) admit(tx *chain.Tx) (Pledge, error) {
 	watched := g.machine.rules.Watch.take()
 	defer watched.release()
 	g.decoder.reset()
-	decoded := g.decoder.decode(g.machine.rules.After(g.Head).Application, g.Head, tx, &watched)
+	decoded := g.decoder.decode(g.application(), g.Head, tx, &watched)
 	charge := g.Head.chargeFor(tx)
 	switch err := g.Head.check(g.view, decoded); {
 	case err != nil && g.machine.forgives(g.view, tx, err):

@@ -26,6 +26,12 @@ func (h *Head) Setting(clock chain.Time) Setting {
 	return Setting{next, h.Terms, h.Room, h.LeaseEnd}
 }
 
+func (s Setting) head() *Head {
+	head := &Head{Domain: s.Moment.Domain, Rules: s.Moment.Rules, Room: s.Room}
+	head.Terms, head.LeaseEnd = s.Terms, s.LeaseEnd
+	return head
+}
+
 // A Forecast is what a transaction would do.
 type Forecast struct {
 	chain.Result
@@ -38,8 +44,7 @@ type Forecast struct {
 // Preview runs a transaction as the first of the next block, and changes nothing. It checks no signature, and takes it
 // that any predecessor has succeeded. An error is why no block could hold the transaction. rules need a Role only on the provider.
 func Preview(rules Rules, state app.Reader, s Setting, tx *chain.Tx) (*Forecast, error) {
-	head := &Head{Domain: s.Moment.Domain, Rules: s.Moment.Rules, Room: s.Room}
-	head.Terms, head.LeaseEnd = s.Terms, s.LeaseEnd
+	head := s.head()
 	x := &execution{Machine: &Machine{rules: rules, head: head}, head: head, rules: rules, room: s.Room}
 	store := newOverlay(state)
 	x.own = app.NewRun(store).Context(namespace, s.Moment)

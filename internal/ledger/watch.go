@@ -16,6 +16,8 @@ type Watch struct {
 	OnFault func(Handler, error)
 	// Quarantine, if set, guards against the application's recursions. The ledger must then be alone in its process.
 	Quarantine *Quarantine
+	// Stage, if set, keeps most such transactions from reaching the process at all.
+	Stage Stage
 
 	// Each goroutine that makes calls has a slot. Any that finds none free goes unwatched.
 	slots [slots]slot

@@ -11,6 +11,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/engine"
+	"harbor/internal/node/queryprocess"
 	"harbor/internal/node/server"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
@@ -62,6 +63,7 @@ func start(n *Node) (_ *Node, err error) {
 	}
 	n.rules.Watch = n.lineage.watch
 	n.rules.Watch.OnFault, n.rules.Watch.Quarantine = n.handlers.onFault, n.openQuarantine()
+	n.rules.Watch.Stage = queryprocess.NewPool(n.config.Log)
 	// It starts first, since a restart may meet the same handler as it replays a block.
 	go n.everySecond(func() { n.handlers.look(n.rules.Watch.Running()) })
 	if err := n.startEngine(); err != nil {

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -244,9 +245,9 @@ func (in *Intake) takeBatch(share int, appetite Appetite) (batch []*Arrival) {
 
 func (v *Verifier) checkArrivals(batch []*Arrival, sieve Sieve) {
 	for _, a := range batch {
-		sieve.Origin = a.Origin
+		sieve.Origin, sieve.IsFirst = a.Origin, a.Origin == mempool.AdoptedFromOutside
 		a.Candidates = v.Screen(a.Raw, sieve, a.Pool, a.Owner, a.Backlog)
-		a.Forged = slices.ContainsFunc(a.Candidates, func(c Candidate) bool { return c.Tx == nil })
+		a.Forged = slices.ContainsFunc(a.Candidates, func(c Candidate) bool { return c.Tx == nil || errors.Is(c.Err, ErrSignature) })
 	}
 	// A client that retries has its transaction forwarded by several nodes at once, and only the first
 	// is checked. If that came with a forgery, the others are checked after all.

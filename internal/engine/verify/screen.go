@@ -29,12 +29,14 @@ func (c *Candidate) Stands() bool { return c.Err == nil && !c.Copy }
 // ErrTooLate turns away a transaction that has not expired, and that a node nearer the leader may still get saved.
 var ErrTooLate = errors.New("the transaction expires before the next block that this node can reach; sign with a later expiry")
 
-// A Sieve is every test of transactions that is cheaper than their signatures.
+// A Sieve is every test of transactions that is cheaper than their signatures, and the rehearsal that a native program needs before those.
 type Sieve struct {
 	Gate *ledger.Gate
 	// Soonest is the time of the first block that they can reach.
 	Soonest chain.Time
 	Origin  mempool.Origin
+	// IsFirst means that no validator has let the transactions in yet.
+	IsFirst bool
 }
 
 // Screen parses transactions and sifts them. Each that stands keeps a copy of its bytes, and so not the message that brought it.
@@ -111,8 +113,13 @@ func (s Sieve) sift(window []Candidate, pool *mempool.Pool, tab *mempool.Tab, ow
 }
 
 func (s Sieve) admit(c *Candidate, pool *mempool.Pool, tab *mempool.Tab) (err error) {
+	if s.IsFirst && s.Gate.NeedsRehearsal() {
+		if err := s.rehearse(c.Tx, pool); err != nil {
+			return err
+		}
+	}
 	c.Pledge, err = s.Gate.Admit(c.Tx)
-	c.Unfunded = errors.Is(err, ledger.ErrUnknownSender) && c.Tx.After != nil && pool.Has(*c.Tx.After)
+	c.Unfunded = awaitsFunds(c.Tx, err, pool)
 	switch {
 	case err != nil && !c.Unfunded:
 		return err
@@ -121,6 +128,21 @@ func (s Sieve) admit(c *Candidate, pool *mempool.Pool, tab *mempool.Tab) (err er
 	default:
 		return tab.Pledge(c.Tx.Purse(), c.Pledge)
 	}
+}
+
+func awaitsFunds(tx *chain.Tx, refusal error, pool *mempool.Pool) bool {
+	return errors.Is(refusal, ledger.ErrUnknownSender) && tx.After != nil && pool.Has(*tx.After)
+}
+
+// rehearse is dearer than a signature, and others wait for it. So it is only for a sender who has signed and can pay.
+func (s Sieve) rehearse(tx *chain.Tx, pool *mempool.Pool) error {
+	if err := s.Gate.CheckSender(tx); err != nil && !awaitsFunds(tx, err, pool) {
+		return err
+	}
+	if len(chain.VerifyTxs([]*chain.Tx{tx})) > 0 {
+		return ErrSignature
+	}
+	return s.Gate.Rehearse(tx)
 }
 
 // unchecked returns the transactions of candidates that stand and that no pool holds, with their places.

@@ -56,7 +56,7 @@ func (p *Pool) ask(c call, state app.Reader) ([]byte, error) {
 	// The state may panic, which leaves the child in the middle of a call.
 	var result *outcome
 	isInTime := func() bool { return true }
-	if c.Task == preview {
+	if c.Task == preview || c.Task == rehearse {
 		isInTime = time.AfterFunc(previewLimit, func() { _ = child.command.Process.Kill() }).Stop
 	}
 	defer func() { p.release(child, isInTime() && result != nil) }()

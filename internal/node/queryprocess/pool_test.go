@@ -58,7 +58,7 @@ var game = &app.Application{Name: "game", Version: 1, Operations: []app.AnyOpera
 var moment = app.Moment{Domain: chain.Domain{Network: chain.Hash{7}, Ledger: 1}, Height: 5, Time: 9, Rules: chain.NewestRules}
 
 func TestMain(m *testing.M) {
-	Enable(game, league)
+	Enable(game, league, maze)
 	os.Exit(m.Run())
 }
 

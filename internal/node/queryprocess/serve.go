@@ -84,14 +84,16 @@ func Enable(applications ...*app.Application) {
 	for {
 		var c call
 		n.receive(&c)
-		n.stuck = time.AfterFunc(stuckAfter, func() {
-			stacks := make([]byte, maxTraceBytes)
-			n.send(step{StuckAt: string(stacks[:runtime.Stack(stacks, true)])})
-		})
+		n.stuck = time.AfterFunc(stuckAfter, func() { n.send(step{StuckAt: allStacks()}) })
 		result := c.run(n)
 		n.stuck.Stop()
 		n.send(step{Outcome: &result})
 	}
+}
+
+func allStacks() string {
+	stacks := make([]byte, maxTraceBytes)
+	return string(stacks[:runtime.Stack(stacks, true)])
 }
 
 func (c *call) run(state app.Reader) outcome {

@@ -72,6 +72,7 @@ const (
 	showArguments
 	describe
 	preview
+	rehearse
 )
 
 func (c *call) perform(application *app.Application, state app.Reader) ([]byte, error) {
@@ -82,6 +83,8 @@ func (c *call) perform(application *app.Application, state app.Reader) ([]byte, 
 		return json.Marshal(application.Describe())
 	case preview:
 		return proto.Marshal(forecast(ledger.Rules{Application: application}, state, c.Setting, c.Request))
+	case rehearse:
+		return nil, c.rehearse(application, state)
 	default:
 		return application.Query(c.Name).AnswerJSON(app.NewView(state, app.Namespace, c.Moment), c.Request)
 	}

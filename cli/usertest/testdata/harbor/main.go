@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strconv"
 
 	"harbor/app"
@@ -13,6 +14,9 @@ import (
 	"harbor/internal/host/home"
 )
 
+// isTrial lets a fault spare a node's child, as one does that needs the state of a later block.
+var isTrial = slices.Contains(os.Args, "--answer-queries")
+
 var (
 	total = app.NewCell[uint64]("total")
 	add   = app.NewOperation("add", func(c *app.Context, n uint64) error {
@@ -20,9 +24,14 @@ var (
 		if n == 13 {
 			panic("unlucky")
 		}
-		if n == 14 {
+		if n == 14 || n == 15 && !isTrial {
 			debug.SetMaxStack(1 << 20)
 			countDigits(0)
+		}
+		if n == 16 && !isTrial {
+			select {}
+		}
+		for n == 17 {
 		}
 		return nil
 	})
@@ -38,6 +47,14 @@ var (
 
 // A colour cannot be shown if it is 0, which recurses, or 1, which never returns.
 type colour uint64
+
+// Check never returns for 1000. It spares the command that signs, since a sender need not run it.
+func (c colour) Check() error {
+	if c == 1000 && !slices.Contains(os.Args, "call") {
+		countDigits(0)
+	}
+	return nil
+}
 
 func (c colour) MarshalJSON() ([]byte, error) {
 	if c == 1 {
