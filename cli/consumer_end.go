@@ -17,6 +17,8 @@ import (
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
+	"harbor/internal/host/home"
+	"harbor/internal/host/signed"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/sleep"
 )
@@ -38,7 +40,7 @@ Run it on the validator's host, which then keeps that block's state for a succes
 	}
 	o := p.operating(command)
 	height := numberFlag(command, "height", "the last block, which must be the newest that this host can get")
-	force := command.Flags().Bool("force", false, "go on though a later block has been seen, or a node claims one")
+	force := command.Flags().Bool("force", false, "go on though a later block has been seen, a node claims one, or the validator is locked on one")
 	withdraw := command.Flags().Bool("withdraw", false, "take back the validator's vote, if it has not passed")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		ctx := command.Context()
@@ -111,12 +113,24 @@ func (p *program) blockToEndAt(ctx context.Context, record *provider.Ledger, val
 		return nil, fmt.Errorf("this host can get only block %d of %s, and block %d has been seen or claimed; let the nodes fetch it, or give it up with --force", last.Height, record.Name, claimed)
 	case height == nil || *height != last.Height:
 		return nil, fmt.Errorf("the newest block of %s that this host can get is %d; if no validator has a later one, vote with --height %[2]d", record.Name, last.Height)
+	case !force && end == nil && isLockedAbove(h, config, record.ID, last.Height):
+		return nil, fmt.Errorf("%s is locked on block %d of %s, so that block may have been confirmed, and this vote would give it up; "+
+			"start the other validators' nodes so that they finish it, or give it up with --force", validator, last.Height+1, record.Name)
 	case last.Height == 0:
 		return nil, nil
 	case own != nil && own.Header == *last.header:
 		return last.header, own.Publish(h)
 	}
 	return last.header, nil
+}
+
+// isLockedAbove goes by the signer's record on this host. A lock is all that may be left of a block whose certificate only a client holds.
+func isLockedAbove(h home.Home, config *supervisor.Config, id chain.LedgerID, height uint64) bool {
+	if config == nil {
+		return false
+	}
+	lock := signed.Inspect(h, id).Lock
+	return lock != nil && lock.Height > height
 }
 
 // connectWithoutFloor returns a client that takes a ledger's state from before the blocks that the home has seen. It saves nothing.

@@ -27,7 +27,8 @@ A record of the running transaction in a mapped file was the other choice. It wo
 | Have the compiler call a hook in each function, with `-d=maymorestack` | In a small program, a panic from the hook did end such a recursion and was recovered. But it is a debugging flag that each builder would have to pass, and a count of calls depends on inlining, so validators could disagree |
 | Refuse the whole operation after a crash | One sender could then turn off any such operation for all, withdrawals included |
 
-**What remains.** The transaction pays no fee, and each newly signed one kills the nodes once more. A pool runs `Check` before it checks the signature, so a recursion there needs no account. `EveryBlock` and `OnArrival` belong to every valid block, so a recursion there stops the ledger, as a loop does.
+**What remains.** A node now [tries each transaction in a child](bug-native-handler-stops-ledger.md#the-second-fix) before it admits it. That misses a fault which needs a later state or time, or the funds of a transaction that is not saved yet.
+It also misses what a faulty validator brings, or one of release 0.4.0. Such a transaction pays no fee, and each newly signed one kills the nodes once more. `EveryBlock` and `OnArrival` belong to every valid block, so a recursion there stops the ledger, as a loop does.
 A node that the system kills for its memory before the stack reaches 1 GB leaves no report, nor does one run with `GOTRACEBACK=none`.
 The file is not flushed, so a power cut or a bad sector can empty it. By reading, that costs one more death for each listed transaction that can still reach the node, which then lists it again. No vote's safety and no result rests on the list, and Go does not flush its report either, so it was left so.
 

@@ -175,3 +175,33 @@ func TestMemoryThatIsMadeReadOnlyStillCounts(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	knownbug.Expect(t, "confined-memory-not-bounded", func(t require.TestingT) { require.Contains(t, string(output), "refused") })
 }
+
+func TestTheProcessesThatAConfinedProgramStartsShareItsLimit(t *testing.T) {
+	self, err := os.Executable()
+	require.NoError(t, err)
+	arguments := []string{"-test.v", "-test.run=" + t.Name()}
+	run := func(role, program string, arguments []string) string {
+		child := exec.CommandContext(t.Context(), program, arguments...)
+		child.Env = []string{"ROLE=" + role}
+		output, err := child.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return string(output)
+	}
+	// The pages are never touched, so this takes only addresses.
+	switch take := allocate(5<<30, unix.MAP_PRIVATE); os.Getenv("ROLE") {
+	case "program":
+		require.NoError(t, take())
+		t.Log(run("its child", self, arguments))
+		return
+	case "its child":
+		t.Log("the second part gave:", take())
+		return
+	}
+	if err := Check(); err != nil {
+		t.Skip(err)
+	}
+	program, confined := Policy{MemoryBytes: 8 << 30}.Command(self, arguments...)
+	output := run("program", program, confined)
+	require.Contains(t, output, "the second part gave:")
+	knownbug.Expect(t, "confined-memory-not-bounded", func(t require.TestingT) { require.NotContains(t, output, "gave: <nil>") })
+}
