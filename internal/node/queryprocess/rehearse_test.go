@@ -1,6 +1,7 @@
 package queryprocess
 
 import (
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +18,7 @@ type trap string
 
 func (t trap) spring(piece trap) uint64 {
 	if t == piece {
-		return level(0)
+		panic(level(0))
 	}
 	return 0
 }
@@ -27,6 +28,7 @@ func (t trap) Check() error { t.spring("check"); return nil }
 var (
 	walk = app.NewOperation("walk", func(c *app.Context, t trap) error {
 		for t == "loop" {
+			runtime.Gosched()
 		}
 		scores.Set(c, 0, t.spring("handler"))
 		return nil
