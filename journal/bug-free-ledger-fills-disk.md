@@ -2,7 +2,7 @@
 
 **Open.** An independent tester (a model) found it, and it was [listed as a limit](floods-by-design.md). That a free ledger can be filled is one. That it takes the provider's node along has no proof.
 
-**How it shows.** One validator has 3 MiB left. Valid payments come at 2,000 a second to a consumer without a fee. The disk fills, and that validator's node of the provider stops.
+**How it shows.** One validator has 12 MiB left. Valid payments come at 4,000 a second to a consumer without a fee. The disk fills, and that validator's node of the provider stops once it has used the 2 MiB that its log had set aside.
 
 **Cause.** All of a host's ledgers share its disk, and none has a quota.
 
