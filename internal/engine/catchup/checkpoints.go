@@ -15,47 +15,66 @@ type Checkpoint struct {
 	Saved   *state.Saved
 	Outline *snapshot.Outline
 
-	// asked counts the requests since the newest checkpoint was offered, and turns how many have been since this one.
-	asked, turns int
 	// isAwake says that Saved may hold memory, and isBusy that it has been read since the last RestIdle.
 	isAwake, isBusy bool
 }
 
-// mostTurns bounds how long requests can keep a checkpoint's files on the disk.
-const mostTurns = 8
-
-// Offer takes over a checkpoint. Of the two that were offered until now it keeps the one that peers have asked for more, so
-// that a slow download can finish. It returns the closing of the other as work for another goroutine, since that frees files.
+// Offer takes over a checkpoint. It keeps those that peers are fetching, so that slow downloads can finish, or else the last one.
+// It returns the closing of the others as work for another goroutine, since that frees files.
 func (s *Snapshots) Offer(newest *Checkpoint) (closeOld func()) {
 	newest.Saved.Forget()
-	closeOld = func() {}
-	if len(s.checkpoints) == keptSnapshots {
-		kept, dropped := s.checkpoints[0], s.checkpoints[1]
-		if dropped.asked > kept.asked && dropped.turns < mostTurns {
-			kept, dropped = dropped, kept
-		}
-		s.checkpoints, closeOld = []*Checkpoint{kept}, dropped.Saved.Close
+	older := s.checkpointHeights()
+	stay := s.checkpointDemands.renew(newest.Height, older)
+	if len(stay) == 0 {
+		stay = older[:min(len(older), 1)]
 	}
+	kept, dropped := []*Checkpoint{newest}, []*Checkpoint(nil)
 	for _, c := range s.checkpoints {
-		c.asked, c.turns = 0, c.turns+1
+		if slices.Contains(stay, c.Height) {
+			kept = append(kept, c)
+		} else {
+			dropped = append(dropped, c)
+			delete(s.checkpointDemands, c.Height)
+		}
 	}
-	s.checkpoints = slices.Insert(s.checkpoints, 0, newest)
-	return closeOld
+	s.checkpoints = kept
+	return func() {
+		for _, c := range dropped {
+			c.Saved.Close()
+		}
+	}
 }
 
-// Offered returns the heights of the newest states that peers may fetch, the newest first.
-func (s *Snapshots) Offered() (heights []uint64) {
+func (s *Snapshots) checkpointHeights() (heights []uint64) {
 	for _, c := range s.checkpoints {
 		heights = append(heights, c.Height)
 	}
+	return heights
+}
+
+// Offered returns the two heights that a status has room for, the newest first. The other is the oldest that is kept for
+// a download, since a node of release 0.4.0 gives up a state that is not named.
+func (s *Snapshots) Offered() []uint64 {
+	heights := s.checkpointHeights()
 	for _, height := range s.heights {
-		if len(heights) < keptSnapshots && !slices.Contains(heights, height) {
+		if (len(heights) < keptSnapshots || len(s.checkpoints) == 0) && !slices.Contains(heights, height) {
 			heights = append(heights, height)
 		}
 	}
 	slices.Sort(heights)
 	slices.Reverse(heights)
+	if len(heights) > keptSnapshots {
+		return []uint64{heights[0], heights[len(heights)-1]}
+	}
 	return heights
+}
+
+// Oldest returns the lowest height of a snapshot or of a checkpoint that is served, or 0 without a snapshot. The blocks since are needed.
+func (s *Snapshots) Oldest() uint64 {
+	if len(s.heights) == 0 {
+		return 0
+	}
+	return slices.Min(append(s.checkpointHeights(), s.heights...))
 }
 
 // RestIdle frees the memory of each checkpoint that nobody has asked for since the last call.
@@ -74,6 +93,7 @@ func (s *Snapshots) Withdraw() {
 		c.Saved.Close()
 	}
 	s.checkpoints = nil
+	clear(s.checkpointDemands)
 }
 
 // reader is that of Snapshots.
@@ -81,7 +101,7 @@ func (c *Checkpoint) reader(want wire.WantChunk) func() *wire.Chunk {
 	if want.Piece == 0 {
 		return func() *wire.Chunk { return &wire.Chunk{WantChunk: want, Data: c.Outline.Manifest()} }
 	}
-	c.asked, c.isAwake, c.isBusy = c.asked+1, true, true
+	c.isAwake, c.isBusy = true, true
 	tree := c.Saved.Tree()
 	return func() *wire.Chunk {
 		defer tree.Close()

@@ -130,3 +130,64 @@ func TestANodeGivesUpOnPagesThatNoPeerHas(t *testing.T) {
 	require.False(t, l.runUntil(pace.AbsentAfter, l.mend, l.isLevel))
 	require.ErrorIs(t, l.Mend(0, new(pace.NewAlarm(l.now+time.Minute))), errNotMended)
 }
+
+func (s *Snapshots) serves(height uint64) bool {
+	return len(s.reader(wire.WantChunk{Height: height, Piece: 1})().Data) > 0
+}
+
+func TestAFastDownloadDoesNotPushOutASlowOne(t *testing.T) {
+	tree, s := openPaged(t, pagedDisk(t)), emptyConfig(t, chain.Domain{}).Snapshots
+	s.Offer(checkpointAt(t, tree, 1))()
+	for height := uint64(2); height <= mostTurns; height++ {
+		s.Offer(checkpointAt(t, tree, height))()
+		require.True(t, s.serves(1), "after checkpoint %d", height)
+		require.True(t, s.serves(min(height, 3)), "a second slow download")
+		for range 5 {
+			require.True(t, s.serves(height))
+		}
+		require.LessOrEqual(t, len(s.checkpoints), 1+mostFetched)
+	}
+}
+
+func TestStrangersCannotPushOutTheCheckpointThatAValidatorFetches(t *testing.T) {
+	tree, s := openPaged(t, pagedDisk(t)), emptyConfig(t, chain.Domain{}).Snapshots
+	const wanted = mostFetched + 1
+	for height := uint64(1); height <= mostTurns; height++ {
+		s.Offer(checkpointAt(t, tree, height))()
+		for older := range height {
+			s.serves(older + 1)
+		}
+		s.noteRequest(&wire.Message{WantChunk: &wire.WantChunk{Height: wanted, Piece: 1}}, true)
+	}
+	require.True(t, s.serves(wanted))
+}
+
+func TestASnapshotStaysWhileItAndTheBlocksAfterItAreFetchedButNotForEver(t *testing.T) {
+	version := openPaged(t, pagedDisk(t)).Pin()
+	for _, turnsInUse := range []uint64{4, mostTurns} {
+		config := emptyConfig(t, chain.Domain{})
+		s := config.Snapshots
+		write := func(height uint64) {
+			require.NoError(t, s.Write(&chain.CertifiedHeader{Header: chain.Header{Height: height}}, version, idle))
+			require.NoError(t, s.Keep(height))
+		}
+		write(10)
+		for turn := uint64(1); turn <= turnsInUse; turn++ {
+			if turn <= 3 {
+				require.True(t, s.serves(10))
+			} else {
+				s.noteRequest(&wire.Message{WantBlock: &wire.WantBlock{Height: 10 + turn}}, false)
+			}
+			write(10 + 10*turn)
+			require.Equal(t, []uint64{10 + 10*turn, 10}, s.Offered())
+			require.EqualValues(t, 10, s.Oldest())
+		}
+		if turnsInUse == mostTurns {
+			require.True(t, s.serves(10))
+		}
+		write(1000)
+		files, err := config.Disk.List()
+		require.NoError(t, err)
+		require.Equal(t, []string{snapshotName(10 + 10*turnsInUse), snapshotName(1000)}, files)
+	}
+}

@@ -49,6 +49,14 @@ func (d *download) open() {
 	d.abandonOn(err)
 }
 
+// fileBytes is the room that the file has taken already.
+func (d *download) fileBytes() (size int64) {
+	if d.file != nil {
+		size, _ = d.file.Size()
+	}
+	return size
+}
+
 // replay takes up to so many chunks of what an earlier try left, and reports whether it took any.
 func (d *download) replay(most int) (took bool) {
 	for ; most > 0 && d.file != nil && !d.replayed; most-- {

@@ -187,3 +187,63 @@ func TestBlocksGetTheLinkOnceSnapshotsKeepOutrunningIt(t *testing.T) {
 	}, l.isLevel))
 	require.Less(t, downloads, 15)
 }
+
+func TestADownloadGoesOnWhileItsStateIsServedThoughNoLongerNamed(t *testing.T) {
+	for _, isServed := range []bool{true, false} {
+		l, _ := halfwayThroughPages(t)
+		if !isServed {
+			require.NoError(t, l.history.config.Snapshots.Remove(l.history.top()))
+		}
+		offerNewer := func() {
+			for i := range l.peers {
+				l.OnStatus(peer.ID{byte(i)}, &wire.Status{Snapshots: []uint64{l.history.top() + 600, l.history.top() + 300}}, 1000)
+			}
+		}
+		require.True(t, l.runUntil(time.Minute, offerNewer, func() bool {
+			return l.isLevel() || l.restore != nil && l.restore.height > l.history.top()
+		}))
+		require.Equal(t, isServed, l.isLevel())
+	}
+}
+
+func TestANodeWithoutRoomForASecondStateRunsBlocks(t *testing.T) {
+	for name, knowsRoom := range map[string]bool{"that it can measure": true, "that it finds by writing": false} {
+		t.Run(name, func(t *testing.T) {
+			given := 0
+			l, folder := newLaggard(t, steadyHistory(t, 6), 4, counting(&given)), memdisk.New()
+			folder.SetCapacity(1)
+			l.config.Snapshots.Large = largestate.Folder{FS: folder, Limits: largestate.Usual.Limits}
+			if knowsRoom {
+				l.config.Snapshots.Large.Free = func() int64 { return 1 }
+			}
+			require.True(t, l.runUntil(time.Minute, idle, l.isLevel))
+			require.Zero(t, l.jumps)
+			require.Zero(t, folder.Used())
+			require.Equal(t, knowsRoom, given == 0)
+		})
+	}
+}
+
+func TestAStateIsFetchedOnceThereIsRoomForItsPagesAlone(t *testing.T) {
+	const chunks = 20
+	l, free := newLaggard(t, steadyHistory(t, 6).withChunks(t, chunks), 4, honest), int64(chunks*chunkBytes/2)
+	l.config.Snapshots.Large = largestate.Folder{FS: l.config.Disk, Limits: largestate.Usual.Limits, Free: func() int64 { return free }}
+	require.False(t, l.runUntil(time.Minute, l.offerSnapshot, l.isLevel))
+	free = pagesBytes((chunks + 2) * chunkBytes)
+	require.True(t, l.runUntil(2*time.Minute, func() {
+		files, err := l.config.Disk.List()
+		require.NoError(t, err)
+		require.NotContains(t, files, downloadName)
+	}, l.isLevel))
+}
+
+func TestAJumpMustBeLongerThanTheLagThatTheLastOneLeft(t *testing.T) {
+	h := steadyHistory(t, 6)
+	l := newLaggard(t, h, 4, honest)
+	l.OnStatus(peer.ID{}, &wire.Status{First: 1, Final: h.top() + 500, Snapshots: []uint64{h.top()}}, 1000)
+	require.True(t, l.runUntil(time.Minute, idle, l.isLevel))
+	for ahead, isWorthIt := range map[uint64]bool{480: false, 520: true} {
+		l.OnStatus(peer.ID{}, &wire.Status{Snapshots: []uint64{h.top() + ahead}}, 1000)
+		require.Equal(t, isWorthIt, l.chooseSnapshot(l.head, l.now) != nil)
+	}
+}

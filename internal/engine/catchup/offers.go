@@ -15,9 +15,13 @@ const longestPause = time.Hour
 // stateBytesPerTurn is how much of a state, as a Room counts it, a node can take in while it could run one busy turn's blocks.
 const stateBytesPerTurn = 16 << 20
 
+// longestLag bounds, in turns, how far a false claim of a height can put off a jump.
+const longestLag = 2400
+
 // blocksWorth returns how many blocks take as long to run as a state of the head's size takes to fetch.
-func blocksWorth(head *ledger.Head) uint64 {
-	return head.Room.Size / stateBytesPerTurn * max(head.Height/head.NextTurn(), 1)
+func (s *Sync) blocksWorth(head *ledger.Head) uint64 {
+	turns := max(s.config.SnapshotGap, head.Room.Size/stateBytesPerTurn)
+	return max(turns*max(head.Height/head.NextTurn(), 1), s.chase.lag)
 }
 
 // A chase is the record of downloads that ended because their sources had moved on to newer snapshots.
@@ -25,6 +29,8 @@ type chase struct {
 	lost time.Duration
 	// resumeAt is when a snapshot may next be fetched although blocks are coming.
 	resumeAt time.Duration
+	// lag is how far behind the last whole download left the node. A shorter jump would gain nothing.
+	lag uint64
 }
 
 // lose gives blocks a turn, from the second loss on, that doubles each time. A link that is too slow for
@@ -40,7 +46,11 @@ func (c *chase) rest(spent, now time.Duration) { c.resumeAt = now + spent }
 // validators whose offers have not failed. Without any, the sources take turns, so that no number of
 // false offers can hide a true one.
 func (s *Sync) chooseSnapshot(head *ledger.Head, now time.Duration) *restore {
-	worthAbove := head.Height + max(s.config.SnapshotGap, blocksWorth(head))
+	if now < s.roomAt {
+		s.asker.wakeBy(s.roomAt)
+		return nil
+	}
+	worthAbove := head.Height + s.blocksWorth(head)
 	above := worthAbove
 	if s.behindSince != never && now >= s.behindSince+s.stuckAfter(kindBody) {
 		above = head.Height

@@ -14,7 +14,9 @@ import (
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/disk"
 	"harbor/internal/storage/snapshot"
+	"harbor/internal/storage/state"
 	"harbor/light"
 )
 
@@ -146,7 +148,7 @@ func (s *Sync) advanceRestore(head *ledger.Head, now time.Duration) (found Found
 	if now < s.mayGiveUpAt {
 		s.asker.wakeBy(s.mayGiveUpAt)
 	}
-	if restoring = r.gathering && r.stuckAfter == nil && now < s.blocksResumeAt; restoring {
+	if restoring = r.gathering && now >= s.roomAt && r.stuckAfter == nil && now < s.blocksResumeAt; restoring {
 		s.asker.wakeBy(s.blocksResumeAt)
 	}
 	return found, restoring, err
@@ -225,7 +227,10 @@ func (s *Sync) chooseManifest(head *ledger.Head) {
 	if chosen == nil {
 		return
 	}
-	if malformed := s.useManifest(chosen.message.Chunk.Data); malformed != nil {
+	if err := s.useManifest(chosen.message.Chunk.Data); errors.Is(err, errNoRoom) {
+		s.lackRoom(err)
+		return
+	} else if err != nil {
 		s.asker.reject(chosen)
 		return
 	}
@@ -249,10 +254,8 @@ func (s *Sync) useManifest(manifest []byte) error {
 	// Nothing rests on the file.
 	_ = s.download.close()
 	s.download = &download{height: r.height, manifest: manifest, chunks: chunks, fs: s.config.Disk, log: s.config.Log}
-	if large := s.config.Snapshots.Large; large.Takes(chunks.RoughBytes()) {
-		// Without a note, no start resumes from it. That waits for its first checkpoint, by when the node has made the whole jump.
-		s.download.pages = large.Begin(nil)
-		chunks.Into(s.download.pages)
+	if s.config.Snapshots.Large.Takes(chunks.RoughBytes()) {
+		return s.openLarge(s.download)
 	}
 	s.download.open()
 	return nil
@@ -283,27 +286,31 @@ func (s *Sync) gather() (Found, error) {
 			continue
 		}
 		d.keep(got.message.Chunk)
-		r.progressAt, got.source.stalled = now, false
+		r.progressAt, got.source.stalled, got.source.fetchedFrom = now, false, r.height
 		s.asker.wakeBy(now)
 	}
-	if d.pages != nil && d.pages.Err() != nil {
-		return Found{}, d.pages.Err()
+	var tree *state.Tree
+	var err error
+	if d.pages != nil {
+		err = d.pages.Err()
 	}
-	if len(missing) > 0 {
+	if err == nil && len(missing) == 0 {
+		d.remove()
+		tree, err = d.chunks.Tree()
+	}
+	if disk.IsFull(err) {
+		s.lackRoom(err)
 		return Found{}, nil
+	} else if tree == nil {
+		return Found{}, err
 	}
-	s.restore, s.download, s.blocksResumeAt, s.chase = nil, nil, 0, chase{}
+	s.restore, s.download, s.blocksResumeAt, s.tooLittle = nil, nil, 0, 0
+	s.chase = chase{lag: s.asker.lagOf(r.height)}
 	if d.pages != nil {
 		// On a slow link the ledger is by now so far ahead that another jump would seem worth it, and so on for ever.
 		s.chase.rest(now-r.startedAt, now)
 	}
-	d.remove()
-	defer d.dropPages()
-	tree, err := d.chunks.Tree()
-	if err == nil {
-		err = s.config.Blocks.Append(r.record)
-	}
-	if err != nil {
+	if err := s.config.Blocks.Append(r.record); err != nil {
 		return Found{}, err
 	}
 	steps := slices.SortedFunc(maps.Values(r.fetched), func(a, b *blockstore.Record) int { return cmp.Compare(a.Header.Height, b.Header.Height) })

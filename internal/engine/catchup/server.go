@@ -52,6 +52,7 @@ const (
 
 // Take queues a request for a block, a candidate or a chunk, and reports whether there was room.
 func (s *Server) Take(from peer.ID, member bool, request *wire.Message) bool {
+	s.Snapshots.noteRequest(request, member)
 	open := 0
 	for _, o := range s.queue {
 		if o.from == from {

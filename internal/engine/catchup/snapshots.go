@@ -21,7 +21,7 @@ import (
 const (
 	snapshotPrefix = "state-"
 	unfinished     = "state.new"
-	// Two are kept, so that one can be damaged, and a peer can finish fetching the older.
+	// Two are kept, so that one can be damaged. Older ones stay while peers are fetching them.
 	keptSnapshots = 2
 )
 
@@ -39,6 +39,8 @@ type Snapshots struct {
 	// checkpoints are offered in the place of snapshots, the newest first. They end with the process.
 	checkpoints []*Checkpoint
 
+	fileDemands, checkpointDemands demands
+
 	isInterrupted atomic.Bool
 }
 
@@ -55,7 +57,7 @@ func OpenSnapshots(fs disk.FS) (*Snapshots, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshots{fs: fs, open: map[uint64]openSnapshot{}}
+	s := &Snapshots{fs: fs, open: map[uint64]openSnapshot{}, fileDemands: demands{}, checkpointDemands: demands{}}
 	for _, name := range names {
 		if digits, ok := strings.CutPrefix(name, snapshotPrefix); ok {
 			if height, bad := strconv.ParseUint(digits, 10, 64); bad == nil {
@@ -137,15 +139,26 @@ func (s *Snapshots) Keep(height uint64) error { return s.Use(height)() }
 
 // Use is Keep, but returns the deleting as work for another goroutine. It takes 16 ms for 40 MB.
 func (s *Snapshots) Use(height uint64) (deleteOld func() error) {
-	if !slices.Contains(s.heights, height) {
-		s.heights = append(s.heights, height)
-		slices.Sort(s.heights)
-		slices.Reverse(s.heights)
+	if slices.Contains(s.heights, height) {
+		return func() error { return nil }
 	}
-	if len(s.heights) > keptSnapshots {
-		return s.forget(s.heights[keptSnapshots])
+	fetched := s.fileDemands.renew(height, s.heights)
+	s.heights = append(s.heights, height)
+	slices.Sort(s.heights)
+	slices.Reverse(s.heights)
+	var deletions []func() error
+	for _, old := range s.Heights()[min(len(s.heights), keptSnapshots):] {
+		// The snapshots of a state in pages are large and up to a day apart, and its checkpoints serve peers.
+		if !slices.Contains(fetched, old) || len(s.checkpoints) > 0 {
+			deletions = append(deletions, s.forget(old))
+		}
 	}
-	return func() error { return nil }
+	return func() (err error) {
+		for _, deleteFile := range deletions {
+			err = errors.Join(err, deleteFile())
+		}
+		return err
+	}
 }
 
 // Remove deletes a snapshot.
@@ -154,6 +167,7 @@ func (s *Snapshots) Remove(height uint64) error { return s.forget(height)() }
 func (s *Snapshots) forget(height uint64) (deleteFile func() error) {
 	file, isOpen := s.open[height]
 	delete(s.open, height)
+	delete(s.fileDemands, height)
 	s.heights = slices.DeleteFunc(s.heights, func(h uint64) bool { return h == height })
 	return func() (err error) {
 		if isOpen {
@@ -200,8 +214,20 @@ func (s *Snapshots) Load(height uint64) (*state.Tree, *chain.CertifiedHeader, er
 	return tree, &header, err
 }
 
+// noteRequest keeps the state that a request for a chunk or a block is of use to.
+func (s *Snapshots) noteRequest(request *wire.Message, byValidator bool) {
+	for _, all := range []demands{s.fileDemands, s.checkpointDemands} {
+		if want := request.WantChunk; want != nil && want.Piece > 0 {
+			all.noteChunk(want.Height, byValidator)
+		} else if request.WantBlock != nil {
+			all.noteBlock(request.WantBlock.Height, byValidator)
+		}
+	}
+}
+
 // reader returns the work of answering a request, which may run on another goroutine.
 func (s *Snapshots) reader(want wire.WantChunk) func() *wire.Chunk {
+	s.noteRequest(&wire.Message{WantChunk: &want}, false)
 	for _, c := range s.checkpoints {
 		if c.Height == want.Height {
 			return c.reader(want)

@@ -15,6 +15,8 @@ type source struct {
 	id           peer.ID
 	first, final uint64
 	snapshots    []uint64
+	// fetchedFrom is the height of the last state of which it gave a chunk.
+	fetchedFrom uint64
 	// shown is a block that it gave without having claimed it, which speaks for those around. Otherwise it is 0.
 	shown uint64
 	// current means that it had caught up, and has since lacked nothing that it was asked for.
@@ -85,6 +87,16 @@ func (a *asker) highest() (height uint64) {
 		height = max(height, s.final)
 	}
 	return height
+}
+
+// lagOf returns how far validators say that they are past a height.
+func (a *asker) lagOf(height uint64) (lag uint64) {
+	for _, s := range a.sources {
+		if s.isValidator() && s.final > height {
+			lag = max(lag, s.final-height)
+		}
+	}
+	return min(lag, uint64(a.blocksIn(longestLag)))
 }
 
 // nearby returns the longest round trip that is about as short as the nearest validator's.

@@ -9,6 +9,7 @@ package catchup
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"harbor/chain"
@@ -37,7 +38,7 @@ type Config struct {
 	Liable light.Liable
 	// Tip, if set, gives the newest header that the provider has read of this consumer, or a zero link. It answers at once.
 	Tip func() light.Link
-	// SnapshotGap is how many blocks ahead a snapshot must be to beat running them.
+	// SnapshotGap is how many turns ahead a snapshot must be to beat running them.
 	SnapshotGap uint64
 	Disk        disk.FS
 	Blocks      *blockstore.Store
@@ -64,6 +65,9 @@ type Sync struct {
 	mending  *mending
 	// blocksResumeAt is 0 until a download begins, and again once one has succeeded.
 	blocksResumeAt time.Duration
+	// roomAt is when to see again whether a state fits the disk, and tooLittle the free room that the last one outgrew.
+	roomAt    time.Duration
+	tooLittle int64
 	// mayGiveUpAt is when a restore may next be ended before it is stuck.
 	mayGiveUpAt time.Duration
 	// behindSince is when the node was first seen to trail at its head.
@@ -121,7 +125,12 @@ func (s *Sync) OnStatus(id peer.ID, status *wire.Status, power uint64) {
 	if from.weight == 0 && power > 0 {
 		from.trialAt = 0
 	}
+	// A status names only two states, but a peer keeps each that is being fetched. If not, its next answer says so.
+	isGiving := s.download != nil && from.fetchedFrom == s.download.height && holdsSnapshot(from.fetchedFrom)(from)
 	from.first, from.final, from.snapshots = status.First, status.Final, status.Snapshots
+	if isGiving && !holdsSnapshot(from.fetchedFrom)(from) {
+		from.snapshots = append(slices.Clip(from.snapshots), from.fetchedFrom)
+	}
 	from.current, from.takesRuns = status.Current, status.Rules >= chain.GuardedRules
 	from.weight, from.roundTrip, s.wake = 1+power, s.config.Network.RoundTrip(id), 0
 }

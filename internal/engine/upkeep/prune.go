@@ -15,12 +15,12 @@ func (k *Keeper) prune(head *chain.Header) error {
 	if k.KeepBlocks == 0 || head.Height <= k.KeepBlocks {
 		return nil
 	}
-	snapshots := k.Snapshots.Heights()
-	if len(snapshots) == 0 {
+	oldest := k.Snapshots.Oldest()
+	if oldest == 0 {
 		return nil
 	}
 	recent := head.Time - min(head.Time, chain.Time(2*chain.MaxTxLifetime))
-	below := k.Blocks.OlderThan(recent, min(head.Height-k.KeepBlocks, snapshots[len(snapshots)-1]))
+	below := k.Blocks.OlderThan(recent, min(head.Height-k.KeepBlocks, oldest))
 	if below == 0 {
 		return nil
 	}

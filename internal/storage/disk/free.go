@@ -21,6 +21,9 @@ func FreeBytes(folder string) int64 {
 	return int64(stat.Bavail) * blockBytes(&stat)
 }
 
+// FreeBytes returns the room that is left for the folder, or 0 if the system does not say.
+func (d *Dir) FreeBytes() int64 { return FreeBytes(d.path) }
+
 // IsUnreadable reports whether an error may be that of a bad sector. A write to part of one fails so too.
 func IsUnreadable(err error) bool { return errors.Is(err, unix.EIO) }
 

@@ -33,6 +33,8 @@ var ErrNotStored = errors.New("cannot put the state on the disk")
 // A Folder is where a node keeps a large state. With the zero value, every state stays in memory.
 type Folder struct {
 	FS disk.FS
+	// Free, if set, returns the room that is left there, or 0 if that is not known.
+	Free func() int64
 	// FromBytes is the size of snapshot from which a state is large.
 	FromBytes int64
 	Limits    state.Limits
@@ -49,14 +51,23 @@ type Folder struct {
 var Usual = Folder{FromBytes: 96 << 20, Limits: state.Limits{CacheBytes: 192 << 20, DeltaBytes: 144 << 20}}
 
 // In returns a real node's Folder.
-func In(fs disk.FS, log *slog.Logger, onFailure func(error)) Folder {
+func In(dir *disk.Dir, log *slog.Logger, onFailure func(error)) Folder {
 	f := Usual
-	f.FS, f.Log, f.OnFailure = fs, log, onFailure
+	f.FS, f.Free, f.Log, f.OnFailure = dir, dir.FreeBytes, log, onFailure
 	return f
 }
 
 // Takes reports whether a state belongs on disk, by the size of its snapshot.
 func (f Folder) Takes(snapshotBytes int64) bool { return f.FS != nil && snapshotBytes >= f.FromBytes }
+
+// HasRoom reports false only if so many more bytes are known not to fit.
+func (f Folder) HasRoom(bytes int64) bool {
+	if f.Free == nil {
+		return true
+	}
+	free := f.Free()
+	return free == 0 || free >= bytes
+}
 
 // Load returns a snapshot's state. A large one replaces the folder's, and keeps the snapshot's note.
 func (f Folder) Load(file *snapshot.File) (*state.Tree, error) { return f.load(file, file.Note()) }
