@@ -72,6 +72,11 @@ func (k *Keeper) Load(rules ledger.Rules, firstState func() (*state.Tree, error)
 	if err != nil {
 		return nil, nil, err
 	}
+	if machine != nil {
+		if err := k.Blocks.ResumeFrom(machine.Head().Height); err != nil {
+			return nil, nil, fmt.Errorf("taking back the blocks past a bad sector: %w", err)
+		}
+	}
 	// Nothing is deleted until the data has proved to be this release's.
 	for _, height := range damaged {
 		if err := k.Snapshots.Remove(height); err != nil {

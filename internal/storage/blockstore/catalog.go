@@ -37,6 +37,9 @@ type catalog struct {
 	gap     *gap
 	records [cachedRecords]*Record
 	closed  bool
+	// doubts wait for Reread. hasDoubts needs no mutex.
+	doubts    []doubt
+	hasDoubts atomic.Bool
 }
 
 // Last returns the highest height that has been stored, or 0.

@@ -15,14 +15,17 @@ import (
 
 // signed returns a loaded ledger whose P is its height. The smallest of seven validators truly sign each
 // certificate, and all of them each attendance.
-func signed(t *testing.T, blocks int) ledger {
+func signed(t *testing.T, blocks int) ledger { return signedBySetsOf(t, blocks, 3) }
+
+// signedBySetsOf changes the powers every so many blocks.
+func signedBySetsOf(t *testing.T, blocks int, setEvery uint64) ledger {
 	l := shape{blocks: blocks, validators: 2, txs: 200, setEvery: 1, interval: chain.Second}.ledger(t)
 	keys, members := map[chain.PublicKey]chain.PrivateKey{}, make([]chain.Validator, 7)
 	var attendance *chain.Certificate
 	for _, r := range l[1:] {
 		for i := range members {
 			key := chain.KeyFromSeed([32]byte{byte(i)})
-			keys[key.Public()], members[i] = key, chain.Validator{Name: fmt.Sprint("v", i), Power: 100*uint64(i+3) + r.Header.Height/3, Key: key.Public()}
+			keys[key.Public()], members[i] = key, chain.Validator{Name: fmt.Sprint("v", i), Power: 100*uint64(i+3) + r.Header.Height/setEvery, Key: key.Public()}
 		}
 		body, err := chain.DecodeBody(r.Body)
 		require.NoError(t, err)
@@ -33,6 +36,7 @@ func signed(t *testing.T, blocks int) ledger {
 		if r.Body, h.Version, h.Signers, h.NextProviderHeight = body.Encode(), chain.FormatVersion, r.Signers.Hash(), h.Height; h.Height > 1 {
 			h.Parent = l[h.Height-1].Header.Hash()
 		}
+		h.Body, h.Results = chain.HashBody(r.Body), chain.NewResultTree(r.Results).Root()
 		var all, small []chain.Vote
 		for seat, member := range r.Signers.Members() {
 			statement := chain.Statement{Kind: chain.KindCommit, Position: chain.Position{Height: h.Height}, Block: h.Hash()}

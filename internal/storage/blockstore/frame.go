@@ -12,7 +12,7 @@ import (
 
 // A frame is a head, the same head again, and up to four parts. Each has its own checksum, so a part
 // is read without the others. The second head lets a scan step over a frame whose first is damaged;
-// searching for the next frame instead could be fooled by a transaction that looks like one.
+// a search for the next frame can be fooled by a transaction that looks like one: see search.go.
 //
 // A head is the magic, the version, the kind, and the size of each part with its checksum. Later
 // versions only add kinds, and forms that the parts themselves announce, so one reader serves them all.

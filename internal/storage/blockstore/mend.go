@@ -2,7 +2,6 @@ package blockstore
 
 import (
 	"io"
-	"slices"
 
 	"harbor/internal/storage/disk"
 )
@@ -34,7 +33,7 @@ func (w *writer) segmentToWrite(height uint64) (*segment, error) {
 // each start deletes the copy, and reads the sealed file again.
 func (w *writer) openCopy(seg *segment) error {
 	err := w.withFile(seg, func(sealed disk.File) error {
-		seg.sealed = false
+		seg.sealed, seg.copies = false, seg.copies+1
 		return w.withFile(seg, func(open disk.File) error {
 			whole, err := copyReadable(open, sealed, int64(seg.index.End))
 			if err == nil && !whole {
@@ -74,24 +73,26 @@ func (seg *segment) forgetDamaged(file io.ReaderAt) {
 	}
 	for i := range seg.index.Blocks {
 		if e := &seg.index.Blocks[i]; e.Frame.exists() {
-			if at, err := placementOf(file, e.Frame); err != nil || !at.isIntact(file, e.Frame) {
+			if at, err := placementOf(file, e.Frame); err != nil || at.check(file, e.Frame) != nil {
 				seg.forgetBlock(e, at)
 			}
 		}
 	}
 }
 
-// isIntact checks every part that a block needs, and unpacks none.
-func (at placement) isIntact(file io.ReaderAt, block frame) bool {
+// check reads every part that a block needs, and unpacks none.
+func (at placement) check(file io.ReaderAt, block frame) error {
 	parts := []extent{block.part(partHeader), at.Frame.part(partFingerprints), at.Frame.part(partResults)}
 	for _, piece := range at.Pieces {
 		parts = append(parts, piece.part(0))
 	}
+	for _, part := range parts {
+		if _, err := readPart(file, nil, part); err != nil {
+			return err
+		}
+	}
 	_, err := at.body(file)
-	return err == nil && !slices.ContainsFunc(parts, func(part extent) bool {
-		_, err := readPart(file, nil, part)
-		return err != nil
-	})
+	return err
 }
 
 func (seg *segment) forgetSet(set *storedSet) {

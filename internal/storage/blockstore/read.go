@@ -141,11 +141,17 @@ func (r *reading) lose(lost frame, cause error) error {
 	defer c.mutex.Unlock()
 	c.suspectPruned(r.segment, lost)
 	if seg, e, err := c.entryOf(r.height); err == nil && lost.exists() {
+		d := doubt{segment: seg, block: *e}
 		switch set := &seg.index.Sets[e.Set]; lost {
 		case e.Frame:
+			d.height = r.height
 			seg.forgetBlock(e, r.at)
 		case set.Frame:
+			d.set = lost
 			seg.forgetSet(set)
+		}
+		if (d.height > 0 || d.set.exists()) && !errors.Is(cause, errDamaged) {
+			c.noteDoubt(d)
 		}
 		c.findHole()
 	}
@@ -245,9 +251,10 @@ func (r *reading) unpackedBefore() (contents, bool) {
 	return contents{}, false
 }
 
-// record reads every part even if one fails, so that one repair mends all the damage.
-func (r *reading) record() (*Record, error) {
-	signers, signersErr := r.signers()
+func (r *reading) record() (*Record, error) { return r.recordOf(r.signers()) }
+
+// recordOf reads every other part even if one fails, so that one repair mends all the damage.
+func (r *reading) recordOf(signers *chain.Set, signersErr error) (*Record, error) {
 	contents, contentsErr := r.contents()
 	header, headerErr := r.header()
 	if err := cmp.Or(signersErr, headerErr, contentsErr); err != nil {

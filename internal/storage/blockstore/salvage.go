@@ -29,16 +29,26 @@ func (s *Store) setAside(seg *segment, cause error) error {
 	return nil
 }
 
+// ResumeFrom takes the height of the state from which the node starts. It has no need of the blocks below, so those
+// past a bad sector may now be of use. It comes before any other write.
+func (s *Store) ResumeFrom(height uint64) error {
+	if len(s.heldBack) == 0 {
+		return nil
+	}
+	return s.takeBack(height)
+}
+
 // takeBack stores the blocks that the log lacks and can read in the segments that are aside. It deletes such a
 // file only once the log has all its heights again.
-func (s *Store) takeBack() error {
+func (s *Store) takeBack(resumed uint64) error {
+	s.salvaged, s.heldBack = nil, nil
 	files, err := s.salvage.Files()
 	for _, aside := range files {
 		seg := parseSegmentName(aside.Was)
 		if err != nil || seg == nil || seg.last < s.floor || seg.last != s.newSegment(seg.first).last {
 			continue
 		}
-		if err = s.takeFrom(aside, seg); err == nil && s.isWhole(seg.first) {
+		if err = s.takeFrom(aside, seg, resumed); err == nil && s.isWhole(seg.first) {
 			err = s.fs.Remove(aside.Name)
 		}
 	}
@@ -54,14 +64,15 @@ func (s *Store) isWhole(first uint64) bool {
 	return err == nil && x.isComplete()
 }
 
-func (s *Store) takeFrom(aside disk.Aside, seg *segment) error {
+func (s *Store) takeFrom(aside disk.Aside, seg *segment, resumed uint64) error {
 	worn := &writer{catalog: &catalog{fs: aside, segmentBlocks: s.segmentBlocks, segments: []*segment{seg}, floor: 1}}
+	seg.isAside = true
 	var newest *Record
 	for height := max(seg.first, s.floor); height <= seg.last; height++ {
 		if _, err := s.Record(height); !errors.Is(err, ErrAbsent) {
 			continue
 		}
-		record, err := worn.Record(height)
+		record, isFound, err := s.wornRecord(worn.catalog, height)
 		if errors.Is(err, ErrAbsent) {
 			continue
 		} else if err != nil {
@@ -70,6 +81,11 @@ func (s *Store) takeFrom(aside disk.Aside, seg *segment) error {
 		// Operators may have given these blocks up meanwhile.
 		if parent, err := s.Header(height - 1); err == nil && parent.Header.Hash() != record.Header.Parent {
 			break
+		}
+		// With later blocks in the log, operators could not give up one that is lost for good.
+		if isFound && height > max(resumed, s.Last())+1 {
+			s.heldBack = append(s.heldBack, height)
+			continue
 		}
 		if err := s.store(record, nil, noFlush); err != nil {
 			return err
@@ -86,4 +102,18 @@ func (s *Store) takeFrom(aside disk.Aside, seg *segment) error {
 	}
 	// This flushes them all.
 	return s.Append(newest)
+}
+
+// wornRecord reads a block of a file that is aside. isFound says that it lies past a sector at which the scan had to search.
+func (s *Store) wornRecord(worn *catalog, height uint64) (record *Record, isFound bool, _ error) {
+	seg, e, err := worn.entryOf(height)
+	if err != nil {
+		return nil, false, err
+	}
+	if isFound = e.Frame.Offset >= seg.searchedFrom; isFound {
+		record, err = s.foundRecord(worn, height)
+	} else {
+		record, err = worn.Record(height)
+	}
+	return record, isFound, err
 }

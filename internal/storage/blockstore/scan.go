@@ -25,21 +25,29 @@ type scanner struct {
 	newest *entry
 	// badSetEnd is where the last set that is not intact ends.
 	badSetEnd uint64
+	// hasSearched says that any further frame may be a forgery, which must replace nothing.
+	hasSearched bool
 }
 
-// scan steps over damaged frames, and ends at one that is cut short or has no intact head.
-func scan(file io.ReaderAt, size, first, blocks uint64) (*index, staged, error) {
+// scan steps over damaged frames, and ends at one that is cut short or has no intact head. In a file that is aside it searches on.
+func (seg *segment) scan(file io.ReaderAt, size uint64) error {
+	seg.index, seg.staged, seg.searchedFrom = nil, staged{}, size
 	s := scanner{
-		file: file, first: first, index: &index{Blocks: make([]entry, blocks)},
+		file: file, first: seg.first, index: &index{Blocks: make([]entry, seg.last-seg.first+1)},
 		headers: map[extent]bool{}, intact: map[frame]bool{},
 	}
 	for offset := uint64(0); offset < size; {
 		kind, f, err := readHead(file, offset)
+		if seg.isAside && (errors.Is(err, errDamaged) || s.hasSearched && (err != nil || f.end() > size)) {
+			s.hasSearched, seg.searchedFrom = true, min(seg.searchedFrom, offset)
+			offset = nextHead(file, offset+1, size)
+			continue
+		}
 		if errors.Is(err, errDamaged) || err == nil && f.end() > size {
 			break
 		}
 		if err != nil {
-			return nil, staged{}, err
+			return err
 		}
 		switch offset = f.end(); kind {
 		case kindBlock:
@@ -58,7 +66,7 @@ func scan(file io.ReaderAt, size, first, blocks uint64) (*index, staged, error) 
 		if err == nil && kind != kindPiece {
 			s.index.End = offset
 		} else if err != nil && !errors.Is(err, errDamaged) {
-			return nil, staged{}, err
+			return err
 		}
 	}
 	// A block and its set share a write. Had a crash spared only the block everywhere, no node could
@@ -66,7 +74,8 @@ func scan(file io.ReaderAt, size, first, blocks uint64) (*index, staged, error) 
 	if e := s.newest; e != nil && e.Frame.Offset == s.badSetEnd && e.Frame.end() == s.index.End && !s.index.holds(*e) {
 		*e, s.index.End = entry{}, e.Frame.Offset
 	}
-	return s.index, s.staged, nil
+	seg.index, seg.staged = s.index, s.staged
+	return nil
 }
 
 // check reads parts of a frame, and leaves the last in buffer.
@@ -84,8 +93,9 @@ func (s *scanner) check(f frame, parts ...int) error {
 func (s *scanner) addSet(f frame) error {
 	set, err := readSet(s.file, f)
 	if err == nil {
-		number := s.index.setNumber(set.Hash())
-		s.index.Sets[number].Frame = f
+		if number := s.index.setNumber(set.Hash()); !s.hasSearched || !s.index.Sets[number].Frame.exists() {
+			s.index.Sets[number].Frame = f
+		}
 	} else {
 		s.badSetEnd = f.end()
 	}
@@ -117,7 +127,7 @@ func (s *scanner) addCandidate(f frame) error {
 	if err := s.checkContents(f); err != nil {
 		return err
 	}
-	if s.intact[f] = true; len(c.Note) > 0 && c.Header.Height >= s.staged.Header.Height {
+	if s.intact[f] = true; !s.hasSearched && len(c.Note) > 0 && c.Header.Height >= s.staged.Header.Height {
 		s.staged = staged{*c, f}
 	}
 	return nil
@@ -130,7 +140,7 @@ func (s *scanner) addBlock(f frame) error {
 	}
 	s.headers[f.part(partHeader)] = true
 	header := &certified.Header
-	if !s.covers(header.Height) {
+	if !s.covers(header.Height) || s.hasSearched && s.index.Blocks[header.Height-s.first].Frame.exists() {
 		return errDamaged
 	}
 	if err := s.checkBlock(f); err != nil {

@@ -348,3 +348,45 @@ func TestWhatABadSectorHidesFromPruningIsNamedAndFetched(t *testing.T) {
 		l.traced(t, store)
 	}
 }
+
+func TestBlocksThatAPassingErrorHidComeBackWithoutAPeerOrARestart(t *testing.T) {
+	l, reopen, sealed := wide(t)
+	unsealed := memdisk.New()
+	l.appendTo(t, reopen(unsealed), 1, 30)
+	for top, whole := range map[uint64]*memdisk.Disk{l.last(): sealed, 30: unsealed} {
+		name := names(t, whole)[0]
+		// A sealed file's end has its index. That of an open one must take the next block.
+		end := int64(len(readFile(t, whole, name)))
+		if whole == unsealed {
+			end -= sectorBytes
+		}
+		for from := int64(0); from < end; from += sectorBytes {
+			folder := whole.Clone()
+			store := reopen(folder)
+			folder.Wear(name, from, from+sectorBytes)
+			folder.Wear(name, sectorBytes, 2*sectorBytes)
+			require.Less(t, len(l.held(t, store)), int(top))
+			require.False(t, store.Reread())
+			require.True(t, store.HasDoubts())
+
+			l.appendTo(t, store, top+1, l.last())
+			folder.Heal()
+			require.False(t, store.Reread())
+			require.Equal(t, heights(1, l.last()), l.held(t, store), "from byte %d of %s", from, name)
+			require.EqualValues(t, 1, store.First())
+			require.False(t, store.HasDoubts())
+			require.NoError(t, store.Tidy())
+			require.Equal(t, heights(1, l.last()), l.held(t, reopen(folder)))
+		}
+	}
+}
+
+func TestAStoreTellsWhenTheBlocksAboveItsLastCanBeReadAgain(t *testing.T) {
+	l := small(tinySegment).ledger(t)
+	folder := l.stored(t)
+	name := firstSealed(t, folder)
+	store := open(t, worn(folder, name, int64(len(readFile(t, folder, name)))/2))
+	require.False(t, store.Reread())
+	folder.Heal()
+	require.True(t, store.Reread())
+}

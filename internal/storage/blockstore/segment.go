@@ -35,6 +35,11 @@ type segment struct {
 	misread atomic.Bool
 	// partlyScanned says that the index comes from a scan of the sealed file, after such a failure.
 	partlyScanned bool
+	// copies counts the times that a copy has taken the place of the file.
+	copies int
+	// isAside says that the file has been set aside, and searchedFrom is where its scan first had to search for a frame.
+	isAside      bool
+	searchedFrom uint64
 	// putOff says that the present run of sweeps has had to leave it.
 	putOff bool
 }
@@ -136,6 +141,9 @@ func (c *catalog) indexOf(seg *segment) (*index, error) {
 		if seg.sealed && !seg.index.isComplete() {
 			c.findHole()
 		}
+		if seg.partlyScanned && !seg.thin {
+			c.noteDoubt(doubt{segment: seg})
+		}
 	}
 	if seg.sealed {
 		c.touch(seg)
@@ -160,7 +168,7 @@ func (seg *segment) load(file disk.File) error {
 		}
 		file = badSectorsAsDamage{file}
 	}
-	seg.index, seg.staged, err = scan(file, uint64(size), seg.first, blocks)
+	err = seg.scan(file, uint64(size))
 	seg.partlyScanned = seg.sealed && seg.misread.Load()
 	return err
 }

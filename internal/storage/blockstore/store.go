@@ -81,6 +81,8 @@ type Store struct {
 	writer
 	salvage  *disk.Salvage
 	salvaged []Candidate
+	// heldBack lists the blocks past a bad sector that wait until the node has got as far.
+	heldBack []uint64
 }
 
 // Open opens the store in a folder, whose other files it leaves alone. It settles and reads the
@@ -93,7 +95,7 @@ func Open(fs disk.FS, options Options) (*Store, error) {
 	s.writer = writer{catalog: c, reserve: s.sweeper.reserve, pieceBytes: cmp.Or(options.PieceBytes, defaultPieceBytes), stageFrom: cmp.Or(options.StageFrom, defaultStageFrom)}
 	err := s.recover(options.Unprune)
 	if err == nil {
-		err = s.takeBack()
+		err = s.takeBack(0)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot open the block store: %w", err)
