@@ -109,7 +109,20 @@ func Resume(rules Rules, genesis *chain.Genesis, tree *state.Tree, header *chain
 	if err := errors.Join(errSigners, errNext, head.loadTurn(view, app.QuickBlocksOf(version)), head.loadModule(rules, new(Head), version)); err != nil {
 		return nil, err
 	}
+	if damage := tree.Damage(); damage != nil {
+		// The ids may lie in the pages that peers are about to mend, and no block runs until then.
+		m := &Machine{rules: rules, tree: tree, head: head}
+		damage.OnMended = append(damage.OnMended, m.reloadRecent)
+		return m, nil
+	}
 	return &Machine{rules: rules, tree: tree, head: head, recent: loadRecent(view)}, nil
+}
+
+func (m *Machine) reloadRecent() error {
+	m.committing.Lock()
+	defer m.committing.Unlock()
+	version := m.tree.Pin()
+	return version.Use(func() { m.recent = loadRecent(app.NewUnmeteredView(version, namespace, m.head.Moment())) })
 }
 
 // store writes the head. A set is large and seldom changes, so it is written only when it does.

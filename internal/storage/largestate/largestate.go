@@ -195,7 +195,7 @@ func (f Folder) open(files numbered) (*state.Tree, []byte, error) {
 func inspect(tree *state.Tree, files numbered) error {
 	err := tree.Verify()
 	if damage := tree.Damage(); damage != nil {
-		damage.OnMended = func() error { return files.Remove(mendingName) }
+		damage.OnMended = append(damage.OnMended, func() error { return files.Remove(mendingName) })
 		return files.Rename(doubtName, mendingName)
 	}
 	if err != nil {

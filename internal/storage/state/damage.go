@@ -18,8 +18,8 @@ type Damage struct {
 	// pages holds the content of the first of the stubs.
 	stubs []leaf
 	pages []run
-	// OnMended, if set, is called once all the pages are durable again.
-	OnMended func() error
+	// OnMended are called once all the pages are durable again.
+	OnMended []func() error
 }
 
 // mostMended bounds a Damage's memory. A disk that has lost more had better get a whole new state.
@@ -145,8 +145,10 @@ func (d *Damage) Mend() error {
 	p.former, p.base, p.newest, p.damage = append(p.former, p.base), &mended, &mended, nil
 	t.past = append(t.past, t.current)
 	t.publish(t.current.root, t.current.number)
-	if d.OnMended == nil {
-		return nil
+	for _, call := range d.OnMended {
+		if err := call(); err != nil {
+			return err
+		}
 	}
-	return d.OnMended()
+	return nil
 }
