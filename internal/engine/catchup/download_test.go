@@ -247,3 +247,21 @@ func TestAJumpMustBeLongerThanTheLagThatTheLastOneLeft(t *testing.T) {
 		require.Equal(t, isWorthIt, l.chooseSnapshot(l.head, l.now) != nil)
 	}
 }
+
+func TestTheGapThatIsWorthAJumpCountsTurns(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Settings: ledgertest.Settings(), Stakes: ledgertest.Equal(4, 1000)})
+	launch := n.NewLedger("quick")
+	launch.BlockGap = 100
+	quick := n.LaunchAs(launch)
+	for range 40 {
+		n.Step()
+		for range 4 {
+			require.NoError(t, quick.MakeQuickBlock())
+		}
+	}
+	l, head := newLaggard(t, steadyHistory(t, 1), 120, honest), quick.Head()
+	for ahead, isWorthIt := range map[uint64]bool{3 * 120: false, 6 * 120: true} {
+		l.OnStatus(peer.ID{}, &wire.Status{Snapshots: []uint64{head.Height + ahead}}, 1000)
+		require.Equal(t, isWorthIt, l.chooseSnapshot(head, l.now) != nil)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,6 +30,8 @@ const (
 type Snapshots struct {
 	// Large takes the states that are too large for memory, whether loaded or fetched.
 	Large largestate.Folder
+	// FirstStateFile, if set, is the path of the state that peers may fetch as that of height 0.
+	FirstStateFile string
 	// Damage is set while the state in use waits for pages from peers. No block runs meanwhile.
 	Damage *state.Damage
 
@@ -181,15 +184,11 @@ func (s *Snapshots) file(height uint64) (*snapshot.File, error) {
 	if file, isOpen := s.open[height]; isOpen {
 		return file.File, nil
 	}
-	if !slices.Contains(s.heights, height) {
-		return nil, errors.New("there is no such snapshot")
-	}
-	raw, err := s.fs.Open(snapshotName(height))
-	if err != nil {
+	raw, size, err := s.openRaw(height)
+	if raw == nil {
 		return nil, err
 	}
 	var file *snapshot.File
-	size, err := raw.Size()
 	if err == nil {
 		file, err = snapshot.Open(raw, size)
 	}
@@ -198,6 +197,32 @@ func (s *Snapshots) file(height uint64) (*snapshot.File, error) {
 	}
 	s.open[height] = openSnapshot{file, raw}
 	return file, nil
+}
+
+type rawFile interface {
+	io.ReaderAt
+	io.Closer
+}
+
+// openRaw returns a file to close whenever it has opened one.
+func (s *Snapshots) openRaw(height uint64) (_ rawFile, size int64, _ error) {
+	switch {
+	case slices.Contains(s.heights, height):
+		file, err := s.fs.Open(snapshotName(height))
+		if err != nil {
+			return nil, 0, err
+		}
+		size, err = file.Size()
+		return file, size, err
+	case height == 0 && s.FirstStateFile != "":
+		file, err := os.Open(s.FirstStateFile)
+		if err != nil {
+			return nil, 0, err
+		}
+		size, err = file.Seek(0, io.SeekEnd)
+		return file, size, err
+	}
+	return nil, 0, errors.New("there is no such snapshot")
 }
 
 // Load reads a snapshot's state and header.

@@ -1,6 +1,8 @@
 package upkeep
 
 import (
+	"bytes"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -80,14 +82,21 @@ func restart(t *testing.T, fs *memdisk.Disk, isPaged bool, wantHeight uint64) *s
 	return s
 }
 
-func (s *soloist) block() {
+func (s *soloist) block() { s.blockOf(s.payment(int(s.machine.Head().Height) * 37)) }
+
+func (s *soloist) payment(to int) *chain.Tx {
 	head := s.machine.Head()
 	tx, err := chain.SignTx(head.Domain.Network, payer, chain.TxBody{
 		Ledger: 1, Guard: chain.Guard{Expiry: head.Time.Add(chain.Minute)},
-		Operations: []chain.Operation{payments.Pay.With(payments.Payment{To: payee(int(head.Height) * 37), Amount: 1})},
+		Operations: []chain.Operation{payments.Pay.With(payments.Payment{To: payee(to), Amount: 1})},
 	})
 	require.NoError(s.t, err)
-	executed, err := s.machine.Build(ledger.Offer{Time: head.Time + 1, Leader: "v0", Attendance: s.commit, Txs: []*chain.Tx{tx}})
+	return tx
+}
+
+func (s *soloist) blockOf(txs ...*chain.Tx) {
+	head := s.machine.Head()
+	executed, err := s.machine.Build(ledger.Offer{Time: head.Time + 1, Leader: "v0", Attendance: s.commit, Txs: txs})
 	require.NoError(s.t, err)
 	s.commit = new(ledgertest.Certify(&executed.Block.Header, head.NextSigners).Certificate)
 	s.machine.Commit(executed)
@@ -224,4 +233,36 @@ func TestACheckpointForPeersWaitsForOneThatIsBeingWritten(t *testing.T) {
 	s.doChores()
 	require.Equal(t, []uint64{14, 12}, s.Snapshots.Offered())
 	s.runTo(16)
+}
+
+func TestADamagedPageOfRecentIdsIsMendedAndStillGuardsAgainstReplays(t *testing.T) {
+	fs := pagedDisk(t)
+	sound := restart(t, fs, true, 10)
+	var txs []*chain.Tx
+	for to := range 200 {
+		txs = append(txs, sound.payment(to))
+	}
+	sound.blockOf(txs...)
+	sound.block()
+	sound.doChores()
+
+	fs = fs.Clone()
+	for _, name := range pagedFiles(fs) {
+		file, _ := fs.Open(name)
+		size, _ := file.Size()
+		content, err := io.ReadAll(io.NewSectionReader(file, 0, size))
+		require.NoError(t, err)
+		if at := bytes.LastIndex(content, txs[100].ID[:]); at >= 0 {
+			folder{Disk: fs, t: t}.overwrite(name, int64(at), []byte{content[at] ^ 1})
+		}
+	}
+	require.Error(t, state.Caught(func() { _, _ = startSoloist(t, fs, true) }))
+	s := restart(t, fs, true, 12)
+	require.True(t, s.HoldsBlocks())
+	damage := s.Snapshots.Damage
+	for damage.Left() > 0 {
+		require.True(t, damage.Take(sound.machine.Pin().Spans(20_000)))
+	}
+	require.NoError(t, damage.Mend())
+	require.True(t, s.machine.Saved(txs[100].ID))
 }

@@ -122,11 +122,32 @@ func (s Site) KeptLedgers(ctx context.Context) ([]*chain.Genesis, error) {
 	return s.Home.Ledgers()
 }
 
-// ReplaceState fetches a ledger's first state, over any damaged copy.
+// ReplaceState fetches a ledger's first state, over any damaged copy. If no published API gives it, a validator's node may.
 func (s Site) ReplaceState(ctx context.Context, genesis *chain.Genesis) error {
-	return withNetwork(s.Home, func(from *client.Ledger) error {
+	errAPI := withNetwork(s.Home, func(from *client.Ledger) error {
 		return network.ReplaceState(ctx, s.Home, from, genesis.FirstState, network.LongestState)
 	})
+	if errAPI == nil {
+		return nil
+	}
+	if err := s.replaceStateFromPeers(ctx, genesis); err != nil {
+		return fmt.Errorf("%w; over peer links: %w", errAPI, err)
+	}
+	return nil
+}
+
+func (s Site) replaceStateFromPeers(ctx context.Context, genesis *chain.Genesis) error {
+	profile, err := s.Home.Profile()
+	if err != nil {
+		return err
+	}
+	tree, err := node.FetchFirstState(ctx, genesis, profile.Checkpoint.Set.Members())
+	if err != nil {
+		return err
+	}
+	defer tree.Close()
+	_, _, err = network.SaveState(s.Home, tree)
+	return err
 }
 
 func withNetwork(h home.Home, use func(provider *client.Ledger) error) error {
