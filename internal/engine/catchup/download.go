@@ -32,6 +32,7 @@ type download struct {
 	chunks   *snapshot.Restore
 	// pages is where the chunks of a large state go, and otherwise nil.
 	pages *largestate.Import
+	batch *batch
 	// patience grows each time that it is given up, since the link may need that long for one chunk.
 	patience time.Duration
 
@@ -57,9 +58,13 @@ func (d *download) fileBytes() (size int64) {
 	return size
 }
 
+func (d *download) isStoring() bool { return d != nil && d.batch != nil }
+
+func (d *download) mayReplay() bool { return d.file != nil && !d.replayed }
+
 // replay takes up to so many chunks of what an earlier try left, and reports whether it took any.
 func (d *download) replay(most int) (took bool) {
-	for ; most > 0 && d.file != nil && !d.replayed; most-- {
+	for ; most > 0 && d.mayReplay(); most-- {
 		chunk, size, err := d.readNext()
 		if err != nil || chunk.Height != d.height || d.chunks.Add(int(chunk.Piece)-1, chunk.Data) != nil {
 			d.replayed = true
@@ -112,7 +117,7 @@ func (d *download) hasPagesOf(height uint64) bool {
 	return d != nil && d.pages != nil && d.height == height
 }
 
-// dropPages deletes what has been made of a large state's chunks, unless that is whole.
+// dropPages deletes what has been made of a large state's chunks, unless that has replaced the node's own.
 func (d *download) dropPages() {
 	if d != nil && d.pages != nil {
 		d.pages.Abandon()

@@ -265,3 +265,32 @@ func TestTheGapThatIsWorthAJumpCountsTurns(t *testing.T) {
 		require.Equal(t, isWorthIt, l.chooseSnapshot(head, l.now) != nil)
 	}
 }
+
+func TestALargeStateIsStoredBesideTheEngineHoweverLongTheDiskTakes(t *testing.T) {
+	for _, isOvertaken := range []bool{false, true} {
+		given := 0
+		l, folder := newLaggard(t, steadyHistory(t, 6).withChunks(t, 40), 4, counting(&given)), memdisk.New()
+		l.config.Snapshots.Large = largestate.Folder{FS: folder, Limits: largestate.Usual.Limits}
+		var chore func()
+		l.config.Snapshots.Chore = func(work, done func()) {
+			require.Nil(t, chore)
+			chore = func() { work(); done() }
+		}
+		for !l.isLevel() {
+			used := folder.Used()
+			l.runUntil(28*time.Second, idle, l.isLevel)
+			require.Equal(t, used, folder.Used(), "the engine has waited for a write")
+			if run := chore; !l.isLevel() {
+				chore = nil
+				run()
+				if isOvertaken && l.download.batch.tree != nil {
+					l.head = l.history.heads[l.history.top()]
+				}
+			}
+		}
+		l.runUntil(time.Second, idle, func() bool { return false })
+		require.Equal(t, 40, given)
+		require.Equal(t, isOvertaken, l.jumps == 0)
+		require.Equal(t, isOvertaken, folder.Used() == 0)
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -14,9 +13,7 @@ import (
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
-	"harbor/internal/storage/disk"
 	"harbor/internal/storage/snapshot"
-	"harbor/internal/storage/state"
 	"harbor/light"
 )
 
@@ -63,6 +60,8 @@ func (r *restore) weightOf(from *source) uint64 {
 	}
 	return from.weight
 }
+
+func (r *restore) isHelper(from *source) bool { return slices.Contains(r.helpers, from) }
 
 // loseHelpers stops waiting for those who have dropped the snapshot, and reports whether none is left.
 // One whose answer has come stays, since that may be the last chunk.
@@ -127,7 +126,11 @@ func (s *Sync) endRestore(head *ledger.Head, now time.Duration) {
 // advanceRestore moves a restore on, starting one if it is called for. restoring means that the
 // snapshot should soon be whole, so that fetching blocks meanwhile would be a waste.
 func (s *Sync) advanceRestore(head *ledger.Head, now time.Duration) (found Found, restoring bool, err error) {
-	if s.endRestore(head, now); s.restore == nil {
+	// While the disk is at work, no peer is to blame, and the download's files cannot be deleted.
+	if !s.download.isStoring() {
+		s.endRestore(head, now)
+	}
+	if s.restore == nil {
 		if s.restore = s.chooseSnapshot(head, now); s.restore == nil {
 			return Found{}, false, nil
 		}
@@ -140,11 +143,13 @@ func (s *Sync) advanceRestore(head *ledger.Head, now time.Duration) (found Found
 		s.chooseManifest(head)
 	}
 	if r.gathering {
-		if found, err = s.gather(); err != nil {
+		if found, err = s.gather(head); err != nil {
 			err = fmt.Errorf("fetching the state of block %d: %w", r.height, err)
 		}
 	}
-	s.asker.wakeBy(s.stuckAt(r))
+	if !s.download.isStoring() {
+		s.asker.wakeBy(s.stuckAt(r))
+	}
 	if now < s.mayGiveUpAt {
 		s.asker.wakeBy(s.mayGiveUpAt)
 	}
@@ -259,60 +264,4 @@ func (s *Sync) useManifest(manifest []byte) error {
 	}
 	s.download.open()
 	return nil
-}
-
-// gather fetches chunks, and returns the state once it has them all.
-func (s *Sync) gather() (Found, error) {
-	r, d, now := s.restore, s.download, s.asker.now
-	if now >= r.loggedAt+pace.AbsentAfter || r.loggedAt == 0 {
-		r.loggedAt = now
-		s.config.Log.Info("fetching a snapshot", "height", r.height, "chunks", d.chunks.Chunks(), "left", d.chunks.Left())
-	}
-	// The file is read a little at a time, since the engine waits meanwhile.
-	if d.replay(chunkWindow) {
-		r.progressAt = now
-		s.asker.wakeBy(now)
-		return Found{}, nil
-	}
-	missing, ask := d.chunks.MissingWithin(chunkSpan), s.asker.ask
-	for _, index := range missing[:min(len(missing), chunkWindow)] {
-		want := request{chunk: wire.WantChunk{Height: r.height, Piece: uint32(index) + 1}}
-		got := ask(want, func(from *source) bool { return slices.Contains(r.helpers, from) })
-		if ask = s.asker.askAhead; got == nil {
-			continue
-		}
-		if d.chunks.Add(index, got.message.Chunk.Data) != nil {
-			s.asker.reject(got)
-			continue
-		}
-		d.keep(got.message.Chunk)
-		r.progressAt, got.source.stalled, got.source.fetchedFrom = now, false, r.height
-		s.asker.wakeBy(now)
-	}
-	var tree *state.Tree
-	var err error
-	if d.pages != nil {
-		err = d.pages.Err()
-	}
-	if err == nil && len(missing) == 0 {
-		d.remove()
-		tree, err = d.chunks.Tree()
-	}
-	if disk.IsFull(err) {
-		s.lackRoom(err)
-		return Found{}, nil
-	} else if tree == nil {
-		return Found{}, err
-	}
-	s.restore, s.download, s.blocksResumeAt, s.tooLittle = nil, nil, 0, 0
-	s.chase = chase{lag: s.asker.lagOf(r.height)}
-	if d.pages != nil {
-		// On a slow link the ledger is by now so far ahead that another jump would seem worth it, and so on for ever.
-		s.chase.rest(now-r.startedAt, now)
-	}
-	if err := s.config.Blocks.Append(r.record); err != nil {
-		return Found{}, err
-	}
-	steps := slices.SortedFunc(maps.Values(r.fetched), func(a, b *blockstore.Record) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
-	return Found{Header: &r.record.CertifiedHeader, State: tree, Steps: append(steps, r.record)}, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/engine/job"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/largestate"
@@ -30,6 +31,8 @@ const (
 type Snapshots struct {
 	// Large takes the states that are too large for memory, whether loaded or fetched.
 	Large largestate.Folder
+	// Chore, if set, runs the writes of a large state that is being fetched.
+	Chore job.Runner
 	// FirstStateFile, if set, is the path of the state that peers may fetch as that of height 0.
 	FirstStateFile string
 	// Damage is set while the state in use waits for pages from peers. No block runs meanwhile.

@@ -2,7 +2,9 @@ package blockstore
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 
 	"harbor/codec"
 	"harbor/internal/storage/disk"
@@ -48,7 +50,11 @@ func grow(file disk.File, size, least int64) error {
 	if size >= least {
 		return nil
 	}
-	if _, err := file.WriteAt(make([]byte, least-size), size); !disk.IsFull(err) {
+	// Zeros would take no room on a file system that compresses.
+	filler, seed := make([]byte, least-size), [32]byte{}
+	binary.BigEndian.PutUint64(seed[:], uint64(size))
+	_, _ = rand.NewChaCha8(seed).Read(filler)
+	if _, err := file.WriteAt(filler, size); !disk.IsFull(err) {
 		return err
 	}
 	return nil
@@ -80,10 +86,14 @@ func (s *sweeper) thinInReserve(seg *segment, thinned []byte) error {
 	if !s.holdsFile(thin, thinned) {
 		err := s.withReserve(func(file disk.File, size int64) error {
 			reserved = max(reserved, size)
-			if _, err := file.WriteAt(thinned, 0); err != nil {
-				return err
+			err := overwrite(file, thinned)
+			// A copy-on-write file system wants new room even for old bytes, so there the reserve must be freed first.
+			if disk.IsFull(err) && size >= int64(len(thinned)) {
+				if err = disk.CutTo(file, 0); err == nil {
+					err = overwrite(file, thinned)
+				}
 			}
-			return errors.Join(file.Truncate(int64(len(thinned))), file.Sync())
+			return err
 		})
 		if err == nil {
 			err = s.fs.Rename(reserveName, thin.name())
@@ -103,6 +113,13 @@ func (s *sweeper) thinInReserve(seg *segment, thinned []byte) error {
 		}
 		return grow(file, size, reserved)
 	})
+}
+
+func overwrite(file disk.File, content []byte) error {
+	if _, err := file.WriteAt(content, 0); err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(int64(len(content))), file.Sync())
 }
 
 // holdsFile reports whether a thin segment is listed, and has just these bytes.

@@ -1,9 +1,12 @@
 package blockstore_test
 
 import (
+	"bytes"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -105,4 +108,41 @@ func TestLostAndDamagedCertificatesAreNamedAsFarAsTheHorizon(t *testing.T) {
 	require.NotEmpty(t, l.recertify(t, store))
 	require.Empty(t, l.recertify(t, store))
 	require.Equal(t, heights(5, 21), l.certified(t, open(t, folder)))
+}
+
+// A copying disk has no room but what is freed, and needs room for a write even over old bytes.
+type copying struct {
+	*memdisk.Disk
+	capacity int64
+}
+
+type copyingFile struct {
+	disk.File
+	on copying
+}
+
+func (c copying) Open(name string) (disk.File, error) {
+	file, err := c.Disk.Open(name)
+	// A start writes its open segments again, which takes room only for a moment.
+	if strings.HasSuffix(name, ".open") {
+		return file, err
+	}
+	return copyingFile{file, c}, err
+}
+
+func (f copyingFile) WriteAt(data []byte, offset int64) (int, error) {
+	if f.on.Used()+int64(len(data)) > f.on.capacity {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func TestPruningClearsAFullDiskThatCopiesOnWrite(t *testing.T) {
+	l := signed(t, 21)
+	folder := l.stored(t)
+	full, reserve := folder.Used(), readFile(t, folder, reserveName)
+	require.Less(t, bytes.Count(reserve, []byte{0}), len(reserve)/10, "such a disk often compresses")
+	require.NoError(t, prune(open(t, copying{folder, full}), 21, 0))
+	require.Equal(t, heights(1, 21), l.certified(t, open(t, folder)))
+	require.Less(t, folder.Used(), full/5)
 }

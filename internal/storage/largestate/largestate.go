@@ -94,7 +94,14 @@ func (f Folder) load(file *snapshot.File, note []byte) (*state.Tree, error) {
 			"needs_mib", file.RoughBytes()>>20)
 		return file.Load()
 	}
-	return tree, err
+	if err != nil {
+		return nil, err
+	}
+	if err := pages.Replace(); err != nil {
+		tree.Close()
+		return nil, err
+	}
+	return tree, nil
 }
 
 // An Import is a snapshot.Sink that writes to the folder.
@@ -103,27 +110,45 @@ type Import struct {
 	folder Folder
 	files  numbered
 	note   []byte
+	// isSpare says that the state is whole, and has not replaced the folder's.
+	isSpare bool
 }
 
 // Begin starts a state that is to replace the folder's. Resume passes over one that has no note.
 func (f Folder) Begin(note []byte) *Import {
 	serials, err := serialsIn(f.FS)
 	files := numbered{fs: f.FS, serial: slices.Max(append(serials, 0)) + 1, unlisted: err}
-	return &Import{state.NewImporter(files), f, files, note}
+	return &Import{Importer: state.NewImporter(files), folder: f, files: files, note: note}
 }
 
-// Tree makes the state durable, deletes the one before, and opens it. A tree that is open on the old one stays readable.
+// Tree makes the state durable, and opens it.
 func (i *Import) Tree() (tree *state.Tree, err error) {
 	if err = i.Commit(i.Root(), i.note); err == nil {
-		err = i.files.removeOthers()
-	}
-	if err == nil {
+		i.isSpare = true
 		tree, _, err = i.folder.open(i.files)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotStored, err)
 	}
 	return tree, nil
+}
+
+// Replace comes after Tree, and deletes the state before. A tree that is open on that stays readable.
+func (i *Import) Replace() error {
+	i.isSpare = false
+	if err := i.files.removeOthers(); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotStored, err)
+	}
+	return nil
+}
+
+// Abandon deletes what has been written, unless that has replaced the folder's state.
+func (i *Import) Abandon() {
+	if i.Importer.Abandon(); i.isSpare {
+		// The next start deletes whatever is left.
+		_ = i.files.remove(func(serial int) bool { return serial == i.files.serial })
+		i.isSpare = false
+	}
 }
 
 // Resume returns the folder's state with its note, or nil if there is none. It deletes what an import left

@@ -42,9 +42,13 @@ func (n numbered) explain(err error) error {
 }
 
 func (n numbered) removeOthers() error {
+	return n.remove(func(serial int) bool { return serial != n.serial })
+}
+
+func (n numbered) remove(goes func(serial int) bool) error {
 	names, err := n.fs.List()
 	for _, name := range names {
-		if serial := serialOf(name); err == nil && serial > 0 && serial != n.serial {
+		if serial := serialOf(name); err == nil && serial > 0 && goes(serial) {
 			// A checkpoint of the old state may still be running, and deleting files too.
 			if err = n.fs.Remove(name); errors.Is(err, fs.ErrNotExist) {
 				err = nil
