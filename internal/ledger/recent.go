@@ -3,6 +3,8 @@ package ledger
 import (
 	"harbor/app"
 	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/storage/state"
 )
 
 // recentTxs knows of each transaction of the last MaxTxLifetime whether it succeeded.
@@ -115,6 +117,31 @@ func loadRecent(view *app.View) (recent recentTxs) {
 		recent.add(part, key.Time)
 	}
 	return recent
+}
+
+// RecentIDs returns a state with just the entries that hold ids, as a head's state has them.
+// block returns the header and the encoded results of a height, or nil.
+func RecentIDs(head *chain.Header, block func(height uint64) (*chain.Header, [][]byte)) *state.Tree {
+	tree := state.New()
+	for height := head.Height; height > 0; height-- {
+		header, results := block(height)
+		if header == nil || header.Time < rememberedSince(head.Time) {
+			break
+		}
+		var txs []savedTx
+		for _, encoded := range results[:len(results)-1] {
+			// What comes of a wrong result fails its page's hash.
+			result, _ := codec.DecodeShared[chain.Result](encoded)
+			txs = append(txs, savedTx{result.Tx, result.Failure == ""})
+		}
+		draft := tree.Draft()
+		c := app.NewRun(draft).Context(namespace, app.Moment{Time: header.Time})
+		for part := 0; part*savedPerPart < len(txs); part++ {
+			savedByTime.Set(c, savedKey{header.Time, uint8(part)}, txs[part*savedPerPart:min((part+1)*savedPerPart, len(txs))])
+		}
+		draft.Commit()
+	}
+	return tree
 }
 
 // storeLastPart writes to the state the part of a block's ids that has the newest.

@@ -18,20 +18,30 @@ import (
 
 // resumePages returns the state that lies in pages, with its block. It returns nil if there is none that can be used.
 func (k *Keeper) resumePages() (*state.Tree, *chain.CertifiedHeader, error) {
-	tree, note, err := k.Snapshots.Large.Resume()
+	tree, header, err := k.openPages()
 	if errors.Is(err, pagestore.ErrDamaged) || disk.IsUnreadable(err) {
 		k.Log.Warn("the state's pages are damaged or cannot be read, and the state will be rebuilt", "cause", err)
 		return nil, nil, nil
 	}
+	return tree, header, err
+}
+
+func (k *Keeper) openPages() (*state.Tree, *chain.CertifiedHeader, error) {
+	tree, note, err := k.Snapshots.Large.Resume()
 	if tree == nil {
 		return nil, nil, err
 	}
 	header, err := codec.Decode[chain.CertifiedHeader](note)
-	if err != nil {
-		tree.Close()
-		return nil, nil, err
+	if err == nil {
+		err = k.mendFromLog(tree, &header.Header)
 	}
-	return tree, &header, nil
+	if err == nil {
+		return tree, &header, nil
+	}
+	if tree.Close(); errors.Is(err, pagestore.ErrDamaged) {
+		err = errors.Join(err, k.Snapshots.Large.Clear())
+	}
+	return nil, nil, err
 }
 
 // A saving is a checkpoint that has begun.

@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -35,6 +36,8 @@ type soloist struct {
 	commit  *chain.Certificate
 	chores  []func()
 	failure error
+	// records are the blocks that it has made.
+	records []*blockstore.Record
 }
 
 var payer = ledgertest.Key("payer")
@@ -50,7 +53,7 @@ func soloistsFirstState() (*state.Tree, error) {
 }
 
 // startSoloist keeps the state in memory, as release 0.3 does, unless isPaged.
-func startSoloist(t *testing.T, fs *memdisk.Disk, isPaged bool) (s *soloist, err error) {
+func startSoloist(t *testing.T, fs *memdisk.Disk, isPaged bool, log ...*blockstore.Record) (s *soloist, err error) {
 	first, err := soloistsFirstState()
 	require.NoError(t, err)
 	s = &soloist{t: t}
@@ -67,6 +70,9 @@ func startSoloist(t *testing.T, fs *memdisk.Disk, isPaged bool) (s *soloist, err
 		s.Snapshots, err = catchup.OpenSnapshots(fs)
 	}
 	require.NoError(t, err)
+	for _, record := range log {
+		require.NoError(t, s.Blocks.Append(record))
+	}
 	if isPaged {
 		s.Snapshots.Large = largestate.Folder{FS: fs, Limits: state.Limits{CacheBytes: 100_000, DeltaBytes: 1000}}
 	}
@@ -100,6 +106,10 @@ func (s *soloist) blockOf(txs ...*chain.Tx) {
 	require.NoError(s.t, err)
 	s.commit = new(ledgertest.Certify(&executed.Block.Header, head.NextSigners).Certificate)
 	s.machine.Commit(executed)
+	s.records = append(s.records, &blockstore.Record{
+		CertifiedHeader: chain.CertifiedHeader{Header: executed.Block.Header, Certificate: *s.commit},
+		Body:            executed.Block.Body, Results: executed.Results, Signers: head.NextSigners,
+	})
 	s.AfterBlock(s.machine, executed, s.commit)
 }
 
@@ -246,16 +256,7 @@ func TestADamagedPageOfRecentIdsIsMendedAndStillGuardsAgainstReplays(t *testing.
 	sound.block()
 	sound.doChores()
 
-	fs = fs.Clone()
-	for _, name := range pagedFiles(fs) {
-		file, _ := fs.Open(name)
-		size, _ := file.Size()
-		content, err := io.ReadAll(io.NewSectionReader(file, 0, size))
-		require.NoError(t, err)
-		if at := bytes.LastIndex(content, txs[100].ID[:]); at >= 0 {
-			folder{Disk: fs, t: t}.overwrite(name, int64(at), []byte{content[at] ^ 1})
-		}
-	}
+	fs = spoiled(t, fs, txs[100].ID[:])
 	require.Error(t, state.Caught(func() { _, _ = startSoloist(t, fs, true) }))
 	s := restart(t, fs, true, 12)
 	require.True(t, s.HoldsBlocks())
@@ -265,4 +266,57 @@ func TestADamagedPageOfRecentIdsIsMendedAndStillGuardsAgainstReplays(t *testing.
 	}
 	require.NoError(t, damage.Mend())
 	require.True(t, s.machine.Saved(txs[100].ID))
+}
+
+// spoiled returns a copy of a disk in which a bit of some bytes has flipped.
+func spoiled(t *testing.T, fs *memdisk.Disk, mark []byte) *memdisk.Disk {
+	fs = fs.Clone()
+	for _, name := range pagedFiles(fs) {
+		file, _ := fs.Open(name)
+		size, _ := file.Size()
+		content, err := io.ReadAll(io.NewSectionReader(file, 0, size))
+		require.NoError(t, err)
+		if at := bytes.LastIndex(content, mark); at >= 0 {
+			folder{Disk: fs, t: t}.overwrite(name, int64(at), []byte{content[at] ^ 1})
+		}
+	}
+	return fs
+}
+
+func TestDamagedPagesOfRecentIdsAreMadeAgainFromTheBlockLog(t *testing.T) {
+	whole := memdisk.New()
+	old := restart(t, whole, false, 0)
+	// A few ids lie in the page that names the pages of many.
+	var few, many *chain.Tx
+	for height := range 100 {
+		var txs []*chain.Tx
+		for to := range 1 + height%2*30 {
+			txs = append(txs, old.payment(to))
+		}
+		old.blockOf(txs...)
+		old.doChores()
+		if height == 50 {
+			few = txs[0]
+		} else if height == 51 {
+			many = txs[0]
+		}
+	}
+	restart(t, whole, true, 100)
+	for _, tx := range []*chain.Tx{few, many} {
+		fs := spoiled(t, whole, tx.ID[:])
+		require.Error(t, state.Caught(func() { _, _ = startSoloist(t, fs, true) }))
+		// So that nothing can be rebuilt.
+		for _, height := range old.Snapshots.Heights() {
+			require.NoError(t, fs.Remove(fmt.Sprintf("state-%012d", height)))
+		}
+		s, err := startSoloist(t, fs, true, old.records...)
+		require.NoError(t, err)
+		require.False(t, s.HoldsBlocks())
+		require.True(t, s.machine.Saved(tx.ID))
+		s.block()
+		s.block()
+		s.doChores()
+		require.NoError(t, s.failure)
+		require.NoError(t, restart(t, fs, true, 102).machine.State().Verify())
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 )
 
 // A Damage is some pages that cannot be read, and that a peer's entries could replace. It belongs to the writer.
@@ -16,8 +17,9 @@ type Damage struct {
 	tree  *Tree
 	cause error
 	// pages holds the content of the first of the stubs.
-	stubs []leaf
-	pages []run
+	stubs  []leaf
+	pages  []run
+	remade []remade
 	// OnMended are called once all the pages are durable again.
 	OnMended []func() error
 }
@@ -25,7 +27,9 @@ type Damage struct {
 // mostMended bounds a Damage's memory. A disk that has lost more had better get a whole new state.
 const mostMended = 32 << 20
 
-func (d *Damage) String() string { return fmt.Sprintf("%v (%d pages in all)", d.cause, len(d.stubs)) }
+func (d *Damage) String() string {
+	return fmt.Sprintf("%v (%d pages in all)", d.cause, len(d.stubs)+len(d.remade))
+}
 
 // Verify reads all of the committed state that is not in memory, and checks it against the root. On a tree that Open has
 // just returned, a failure that can be mended also becomes its Damage.
@@ -71,8 +75,13 @@ func (i *inspection) inspect(v *view, node ref) bool {
 		return i.inspect(&s.view, s.root)
 	}
 	i.cause, i.stubs, i.lostBytes = cmp.Or(i.cause, err), append(i.stubs, bytes.Clone(stub[:stub.size()])), i.lostBytes+stub.proofBytes()
-	// A stub that stands for more than one page could hold has lost the numbers of the pages below, which no peer knows.
-	return i.lostBytes <= mostMended && (!stub.isSubtree() || stub.proofBytes() <= 2*i.tree.paging.pageBytes)
+	return i.lostBytes <= mostMended
+}
+
+// IsBeyondPeers reports whether a stub stands for more than one page could hold. It has lost the numbers of the pages below,
+// which no peer knows.
+func (d *Damage) IsBeyondPeers() bool {
+	return slices.ContainsFunc(d.stubs, func(stub leaf) bool { return stub.isSubtree() && stub.proofBytes() > 2*d.tree.paging.pageBytes })
 }
 
 // Left returns how many pages are still wanted.
@@ -136,6 +145,9 @@ func (d *Damage) Mend() error {
 	writer := p.base.edition.Next()
 	for i, stub := range d.stubs {
 		writer.Replace(stub.page(), d.pages[i])
+	}
+	for _, page := range d.remade {
+		page.write(writer)
 	}
 	mended := *p.base
 	var err error
