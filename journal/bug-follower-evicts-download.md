@@ -1,23 +1,20 @@
-# A follower that joins over a fast link makes its peer withdraw the checkpoint that a slower node is fetching, so that node starts again
+# A fast follower made a slower node start its download again
 
-**Found by.** An independent tester (a model), whose report this is.
+**Found by.** An independent tester (a model).
 
-**Kind:** broken promise.
+**How it showed.** A follower fetched 3.1 million balances at 6 Mbit/s from a validator that prunes. A second one joined over a fast link, and the first one's checkpoint was withdrawn with 57% fetched.
 
-**Promise:** The manual: a checkpoint that is being fetched stays on offer for up to 2,400 turns. The manual: peers without stake cannot delay a node that is catching up.
+**Cause.** A peer kept one older checkpoint: the one with more requests, whoever had made them. A state in memory had no such rule at all, so [a node never caught up](bug-state-over-1gib-cannot-be-fetched.md) if pruning peers replaced snapshots faster than it could fetch one.
 
-**Trigger:** plain use. A node's download of a large state lasts until 900 turns after its checkpoint, and the peer prunes, so blocks cannot overtake it. Meanwhile anyone starts `harbor node run`, which fetches the newest checkpoint from the same peer.
+**Fix.** `catchup/demand.go` has one rule for both. A state that was asked for since the last one stays, for at most eight newer ones. At most three stay so: validators' first, and then the oldest.
+Requests for the blocks after a fetched state keep it too, and pruning keeps the blocks since the oldest state that is served.
 
-**Expected:** the slow download finishes.
+A status has room for two heights, and release 0.4.0 refuses more. So it names the newest and the oldest, and a node goes on asking a peer that has given it chunks until that peer says that it lacks them.
 
-**Got:** its checkpoint was withdrawn after 900 turns, with 57% fetched. The node began a newer one from nothing. By the code, it would never finish if followers kept joining that often.
+A slow download now ends, far behind, where another jump would seem worth it, and so on for ever. So a jump must be longer than the lag that the last one left.
+The least gap for a jump now counts turns. As 120 blocks, it was 8 s on a quick ledger.
 
-**Cause:** `Snapshots.Offer` (`internal/engine/catchup/checkpoints.go`) keeps only one older checkpoint: the one with more requests in the last period. A fast download that has already ended outcounts a slow one that is under way. `Checkpoint.reader` counts a stranger's requests like a validator's.
+**Tests.** `TestAFastDownloadDoesNotPushOutASlowOne`, `TestStrangersCannotPushOutTheCheckpointThatAValidatorFetches`, `TestASnapshotStaysWhileItAndTheBlocksAfterItAreFetchedButNotForEver`,
+`TestADownloadGoesOnWhileItsStateIsServedThoughNoLongerNamed`, `TestAJumpMustBeLongerThanTheLagThatTheLastOneLeft` and `TestTheGapThatIsWorthAJumpCountsTurns`. In the tester's script the slow download now ends in one go, after 1,391 turns. A state in memory was not tried on real processes.
 
-**Suggested fix:** keep the checkpoint that was asked for most recently, and prefer one that a validator asks for. Better, go on serving each that is in use until `mostTurns`.
-
-**Repeats:** 2 of 2, with one validator and two followers, 3.1 million balances, 6 Mbit/s and ten blocks a second. Without the second follower, the download finished in one go, after 1,496 turns.
-
-It did not show in three earlier runs with three serving validators and one or two followers. Each peer decides alone, so probably a download survives while one of its sources is not used by the newcomers. One of those runs also ended before the next offer.
-
-**Open.** `bugs/run follower-evicts-download` shows it, and is expected to fail. No fix has been tried.
+**Cost.** Anyone can make a node keep three older states, and the blocks of eight periods between snapshots. Before, it was one older checkpoint.

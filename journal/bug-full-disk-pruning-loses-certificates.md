@@ -20,3 +20,6 @@ to be the next reserve, so the room is never free for others to take. The plain 
 **Cost.** 0.3 to 5 MB for each node, by arithmetic. A folder of an earlier release has no reserve until it seals a segment, and a copy-on-write file system may refuse to overwrite one. Either then stops with nothing lost, until a few MB are freed.
 
 The power-cut test found that a crash between the two renames left no reserve. A thin file that already has the right bytes is now not written again.
+
+**Copy-on-write, fixed later.** If a reserve that is large enough cannot be overwritten, it is now emptied first, and the segment stays until its thin form is flushed. It also holds noise, since zeros take no room on a file system that compresses.
+`TestPruningClearsAFullDiskThatCopiesOnWrite` shows both on a model of such a disk, and no real one was tried. Another program may take the freed room first, and nothing can be freed that a file system's own snapshot holds. The node then stops as before, with nothing lost.

@@ -11,3 +11,6 @@
 **Test.** `TestAPruningNodeFetchesTheCertificatesOfBlocksThatItNeverHeld`, with a forger among the peers; `TestACertificateThatNobodyHasDoesNotHideOlderOnes`; `TestLostAndDamagedCertificatesAreNamedAsFarAsTheHorizon`.
 
 **Cost.** No format or message changes. Each answer repeats the set, so by arithmetic 21 days of one ledger of 150 validators are some tens of GB, at the pace that peers spare. An operator who replaces every disk faster than that still loses them. A node that keeps every block, among peers that have pruned, fetches only plain headers.
+
+**Knowing when to go on.** Once every copy of a certificate is destroyed, no rule brings it back, and no node can keep an operator from replacing a disk. What was missing is a way to know when that is safe: `GetHeader` for one old height said nothing of the others.
+The metric `harbor_holds_history` is now 1 only when no block or header is missing, and a whole pass has found every certificate (`TestANodeSaysThatItHoldsItsHistoryOnlyOnceEveryCertificateHasCome`).

@@ -8,6 +8,6 @@ Found by an independent tester (a model), who was asked to break the newest fixe
 
 **Fix.** If neither end of the file can be read, the read fails and nothing is taken for lost. The first form of that covered only the index, and the script without pruning still failed: a block's own failed read hid it too, as in 0.2.0. And pruning reads an incomplete segment's index afresh before it deletes the file. That also mends an older loss, of the one certificate whose read had once failed.
 
-**What is left.** A block whose read failed once, in a file that was otherwise readable, stays absent until a peer sends it or the node restarts.
+**What is left.** A block whose read failed once, in a file that was otherwise readable, stayed absent until a peer sent it or the node restarted. That was [fixed later](bug-read-error-hides-block.md).
 
 **Tests.** `TestASegmentThatCannotBeReadAtAllIsTriedAgain` and `TestPruningKeepsTheCertificatesThatAPassingErrorHid`.

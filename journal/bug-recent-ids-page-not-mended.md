@@ -1,15 +1,17 @@
-# One damaged page of recent transaction ids makes a node rebuild its whole state
+# One damaged page of recent transactions' ids made a node rebuild its whole state
 
-**Found by.** An independent tester (a model), whose report this is.
+**Found by.** An independent tester (a model).
 
-**Kind:** slow recovery; no loss. **Promise:** The manual (with up to 32 MiB damaged, only those pages are fetched).
+**How it showed.** One bit flipped in a page with ids of the last two minutes. The start failed, and the next rebuilt all pages, though every peer was healthy.
 
-**Trigger:** one flipped bit in a page that holds the ids of the last two minutes, and a restart. All peers are healthy.
-**Got:** the start fails, and the next says "the state will be rebuilt". That is quick at 3.3 million balances. By the manual, at 100 million it can mean replaying up to 38,400 turns.
+**Cause.** There were three. `ledger.Resume` read the ids before peers could be asked. A page that names other pages counted as beyond mending, and ids of busy blocks have pages of their own. And peers offer a checkpoint only every 300 turns, by when most ids have expired.
 
-**Cause (read):** `Keeper.resume` calls `ledger.Resume`, which reads those ids (`loadRecent`) before peers can be asked. The start after that finds `mending`, and gives up. The head, the sets and the rota are read there too.
-**Fix:** mend before `Resume`, or load the ids after the mending.
+**First try.** Loading the ids only after the mending passed a unit test. On real processes the node still rebuilt, for the second cause.
 
-**Runs:** 2 of 2. `--control` (a balance's page) is mended from peers.
+**Fix.** The ids follow from the results of the node's own blocks. So a start makes those pages again from its log (`upkeep/mend.go`), and checks each against its hash. The first try stays, for a node that lacks those blocks or has other damage too.
 
-**Open.** `bugs/run recent-ids-page-not-mended` shows it, and is expected to fail. No fix has been tried.
+**Tests.** `TestDamagedPagesOfRecentIdsAreMadeAgainFromTheBlockLog` and `TestADamagedPageOfRecentIdsIsMendedAndStillGuardsAgainstReplays`. The tester's script no longer shows a rebuild.
+
+**Cost.** The pages that a lost page named stay on the disk unused, which is at most some megabytes.
+
+**What is left.** Damage to the page with the head or the validator set still costs a rebuild, since a node needs those to reach its peers.

@@ -1,21 +1,16 @@
-# The recommended backup cannot restore a validator if no other validator publishes an API
+# The recommended backup could not restore a validator if no other validator published an API
 
-**Found by.** An independent tester (a model), whose report this is.
+**Found by.** An independent tester (a model).
 
-**Kind:** broken promise. The network has no public API until somebody copies files by hand.
+**How it showed.** Three of four validators used `--private-api`. The fourth was restored from `validator.toml`, `keys/` and `signing/`, and its node never started: `the first state is absent or damaged`.
 
-**Promise:** The manual.
+**Cause.** A node needs its first state to start, and the supervisor fetched that only from published APIs.
 
-**Trigger:** three of four validators use `--private-api`. The fourth is restored from `validator.toml`, `keys/` and `signing/`, with a fresh network file. A lone validator with followers is the same (ran once).
+**Fix.** Every node serves its first state over peer links, as the snapshot of height 0. If no API gives it, the supervisor dials up to eight validators of its checkpoint, checks each chunk against the genesis, and writes the file.
+Putting the provider's state in the network file would have left each consumer's node stuck in the same way.
 
-**Expected:** it fetches all else from its running peers.
+**Test.** `TestAFirstStateIsFetchedOverPeerLinksAndCheckedAgainstTheGenesis`. In the tester's script the validator signs again after a few seconds.
 
-**Got:** `the node of provider does not start: the first state is absent or damaged`, still after 90 s, while the others make blocks. In the lone validator's log, it asks only its own dead API.
+**Cost.** No message is new. A peer of release 0.4.0 answers that it lacks the state. Chunks come one at a time, from one peer.
 
-**Cause (read):** `states/` is in no backup list and not in an exported network file. `firstStates.restore` (supervisor/states.go) fetches only over published APIs, and the node does not start, and so cannot take a peer's snapshot, without it. By reading, `modules/` is the same. Where no other machine has them, both are gone for good.
-
-**Suggested fix (not tried):** put the provider's first state in the exported file, or fetch it over peer links. Add `states/`, `modules/` and `genesis/` to the backup list.
-
-**Repeats (ran):** 2 of 2. In the control a second validator publishes its API, and the restore works.
-
-**Open.** `bugs/run restored-host-lacks-first-state` shows it, and is expected to fail. No fix has been tried.
+**What is left.** By reading, a module still comes only from an API. A ledger's only validator has no other validator to ask. Both need `states/` and `modules/` from a backup.

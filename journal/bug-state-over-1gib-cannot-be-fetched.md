@@ -35,3 +35,4 @@ The first version did not flush the file, since each chunk is checked against th
 
 Peers keep two snapshots, so a large one may be gone before it is whole. A node used to begin the next for ever, with the link full of chunks. From the second such loss it now leaves the link to blocks for a time that doubles
 (`TestBlocksGetTheLinkOnceSnapshotsKeepOutrunningIt`: 50 downloads begun before, under 15 now). If every peer has pruned those blocks too, the link must carry a snapshot within the life of one.
+Peers [now keep a snapshot](bug-follower-evicts-download.md) while it is being fetched.

@@ -26,7 +26,7 @@ Copying into a running engine would save that restart, but would add a second wa
 
 ## What it does not do
 
-- A scan ends at a frame whose two heads are both unreadable. So a lone validator does not get back the blocks behind a lasting bad sector, and waits.
+- A scan ended at a frame whose two heads are both unreadable, until [a later fix](bug-bad-sector-hides-later-blocks.md).
 - A passing error now costs a fetch of up to 512 blocks, where it used to cost a restart.
 - The `votes` file of release 0.3 is not set aside, since it holds votes until its import.
 - A node on a halted ledger tries up to eight bad pages every 4 s, for as long as the file is there.

@@ -14,6 +14,8 @@ type Status struct {
 	// NetworkHeight is the height that over a third of the power claims, to show a sync's progress.
 	NetworkHeight uint64
 	CaughtUp      bool
+	// HoldsHistory means that the node has fetched all that it keeps of older blocks.
+	HoldsHistory bool
 	// Stranded means that the ledger goes on without this node's transactions.
 	Stranded bool
 	// Halted means that the lease has run out, and Stalled that blocks have stopped for another reason.
@@ -47,6 +49,7 @@ func (e *Engine) Status() Status {
 		Peers: len(e.env.Peers.All()), PoolTxs: e.clients.Len(), PoolBytes: e.clients.Bytes(), Problem: e.seat.TwinProblem(),
 	}
 	status.Stalled, status.Stranded, status.Absent = !status.Halted && e.standing.IsStalled(h), e.Stranded(), e.standing.Absent(h, e.tallies)
+	status.HoldsHistory = e.sync.HoldsHistory()
 	if h.Self >= 0 {
 		status.Validator = h.Member(h.Self).Name
 		status.Missed, status.TooLate = uint64(e.tallies.Missed(status.Validator)), e.attendance.Problem(h)

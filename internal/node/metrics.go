@@ -122,6 +122,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("network_height", "The newest block that over a third of the power claims.", float64(status.NetworkHeight))
 	gauge("block_age_seconds", "The age of the newest final block.", time.Since(status.Time.Std()).Seconds())
 	flag("caught_up", "Whether the node answers queries.", status.CaughtUp)
+	flag("holds_history", "Whether the node has fetched every old block, header and certificate that it keeps.", status.HoldsHistory)
 	flag("halted", "Whether the lease has run out.", status.Halted)
 	flag("retired", "Whether the ledger is retired, and the node runs only for readers.", g.isRetired() || head.Retiring && time.Now().After(head.RetireAt.Std()))
 	flag("stalled", "Whether blocks have stopped for another reason.", status.Stalled)

@@ -33,6 +33,8 @@ type pass struct {
 	// skip is how many heights were last passed over because nobody gave them. It doubles, so a pass always ends.
 	skip       uint64
 	progressAt time.Duration
+	// hasLacked says that this pass has found something absent, and wasWhole that the last found nothing, nor this one so far.
+	hasLacked, wasWhole bool
 }
 
 func (s *Sync) keepCertificates(head *ledger.Head) error {
@@ -60,12 +62,22 @@ func (s *Sync) keepCertificates(head *ledger.Head) error {
 	return nil
 }
 
+// HoldsHistory reports whether the node has every block, header and certificate that it is meant to keep, so that another's disk may go.
+func (s *Sync) HoldsHistory() bool {
+	blocks := s.config.Blocks
+	first := blocks.First()
+	return s.pass.wasWhole && first > 0 && blocks.IsPruned(first-1)
+}
+
 func (s *Sync) nextSegment() {
 	p, now := &s.pass, s.asker.now
 	if p.next == 0 {
-		p.next, p.skip = math.MaxUint64, 0
+		p.next, p.skip, p.hasLacked = math.MaxUint64, 0, false
 	}
+	_, lacksHeaders := s.config.Blocks.MissingAncestor()
 	p.missing, p.next = s.config.Blocks.MissingCertificates(p.next)
+	p.hasLacked = p.hasLacked || lacksHeaders || len(p.missing) > 0
+	p.wasWhole = !p.hasLacked && (p.wasWhole || p.next == 0)
 	if p.progressAt, p.nextAt = now, now+segmentEvery; p.next == 0 {
 		p.nextAt = now + pace.AskEvery
 	}

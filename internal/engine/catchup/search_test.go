@@ -132,3 +132,25 @@ func TestACertificateThatNobodyHasDoesNotHideOlderOnes(t *testing.T) {
 	}
 	require.Equal(t, []uint64{19}, absent)
 }
+
+func TestANodeSaysThatItHoldsItsHistoryOnlyOnceEveryCertificateHasCome(t *testing.T) {
+	h, isWithheld := steadyHistory(t, 30), true
+	l := newLaggard(t, h, 100, func(m *wire.Message) *wire.Message {
+		if isWithheld && m.Block.Part == wire.PartSigners && m.Block.Height == 19 {
+			return lacking(m)
+		}
+		return m
+	})
+	l.hold(27, h.top())
+	l.head = h.heads[h.top()]
+	// A running ledger's blocks and messages keep the passes going.
+	stir := func() { l.Holds(peer.ID{}, h.top()) }
+	require.NoError(t, l.config.Blocks.Prune(27))
+	require.False(t, l.runUntil(2*time.Minute, stir, l.HoldsHistory))
+	isWithheld = false
+	require.True(t, l.runUntil(2*time.Minute, stir, l.HoldsHistory))
+	for height := uint64(1); height <= h.top(); height++ {
+		_, err := l.config.Blocks.Header(height)
+		require.NoError(t, err)
+	}
+}

@@ -19,6 +19,7 @@ import (
 	"harbor/internal/crosschain/consumer"
 	"harbor/internal/engine/catchup"
 	"harbor/internal/genesis/firststate"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/storage/blockstore"
@@ -319,4 +320,13 @@ func TestDamagedPagesOfRecentIdsAreMadeAgainFromTheBlockLog(t *testing.T) {
 		require.NoError(t, s.failure)
 		require.NoError(t, restart(t, fs, true, 102).machine.State().Verify())
 	}
+}
+
+func TestADamagedPageWithTheValidatorSetIsLeftToPeers(t *testing.T) {
+	key := ledgertest.SigningKey("v0").Public()
+	fs := spoiled(t, pagedDisk(t), key[:])
+	require.Error(t, state.Caught(func() { _, _ = startSoloist(t, fs, true) }))
+	knownbug.Expect(t, "recent-ids-page-not-mended", func(expected require.TestingT) {
+		require.NoError(expected, state.Caught(func() { _, _ = startSoloist(t, fs, true) }))
+	})
 }

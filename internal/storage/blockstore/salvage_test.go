@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk"
@@ -132,4 +133,16 @@ func TestBlocksAboveALostOneWaitUntilTheNodeCanRunThem(t *testing.T) {
 	store = openSalvaging(t, folder)
 	require.Equal(t, heights(1, 15), l.held(t, store))
 	require.False(t, store.Reread())
+}
+
+func TestAStoreOpensHoweverManyFilesItHasSetAside(t *testing.T) {
+	l, folder := signed(t, 10), memdisk.New()
+	for range 9 {
+		l.appendTo(t, openSalvaging(t, folder), 1, 10)
+		folder.Wear(secondSegment, 0, sectorBytes)
+	}
+	knownbug.Expect(t, "bad-sector-hides-later-blocks", func(t require.TestingT) {
+		_, err := blockstore.Open(folder, blockstore.Options{SegmentBlocks: 8, Salvage: disk.NewSalvage(folder)})
+		require.NoError(t, err)
+	})
 }
