@@ -296,9 +296,10 @@ func TestDamagedPagesOfRecentIdsAreMadeAgainFromTheBlockLog(t *testing.T) {
 		}
 		old.blockOf(txs...)
 		old.doChores()
-		if height == 50 {
+		switch height {
+		case 50:
 			few = txs[0]
-		} else if height == 51 {
+		case 51:
 			many = txs[0]
 		}
 	}
@@ -327,6 +328,8 @@ func TestADamagedPageWithTheValidatorSetIsLeftToPeers(t *testing.T) {
 	fs := spoiled(t, pagedDisk(t), key[:])
 	require.Error(t, state.Caught(func() { _, _ = startSoloist(t, fs, true) }))
 	knownbug.Expect(t, "recent-ids-page-not-mended", func(expected require.TestingT) {
-		require.NoError(expected, state.Caught(func() { _, _ = startSoloist(t, fs, true) }))
+		var s *soloist
+		require.NoError(expected, state.Caught(func() { s, _ = startSoloist(t, fs, true) }))
+		require.True(expected, s.HoldsBlocks(), "the state has been rebuilt")
 	})
 }
