@@ -199,6 +199,11 @@ func TestADownloadGoesOnWhileItsStateIsServedThoughNoLongerNamed(t *testing.T) {
 				l.OnStatus(peer.ID{byte(i)}, &wire.Status{Snapshots: []uint64{l.history.top() + 600, l.history.top() + 300}}, 1000)
 			}
 		}
+		// The statuses come while no chunk does.
+		waiting := l.requests
+		l.requests = nil
+		l.runUntil(2*tick, offerNewer, l.isLevel)
+		l.requests = append(waiting, l.requests...)
 		require.True(t, l.runUntil(time.Minute, offerNewer, func() bool {
 			return l.isLevel() || l.restore != nil && l.restore.height > l.history.top()
 		}))
