@@ -1,4 +1,4 @@
-# One damaged page of recent transactions' ids made a node rebuild its whole state
+# One damaged page of recent transactions' ids can make a node rebuild its whole state
 
 **Found by.** An independent tester (a model).
 
@@ -8,10 +8,12 @@
 
 **First try.** Loading the ids only after the mending passed a unit test. On real processes the node still rebuilt, for the second cause.
 
-**Fix.** The ids follow from the results of the node's own blocks. So a start makes those pages again from its log (`upkeep/mend.go`), and checks each against its hash. The first try stays, for a node that lacks those blocks or has other damage too.
+**Partial fix.** The ids follow from the results of the node's own blocks. So a start makes those pages again from its log (`upkeep/mend.go`), and checks each against its hash. The first try stays, for a node that lacks those blocks or has other damage too.
 
-**Tests.** `TestDamagedPagesOfRecentIdsAreMadeAgainFromTheBlockLog` and `TestADamagedPageOfRecentIdsIsMendedAndStillGuardsAgainstReplays`. The tester's script no longer shows a rebuild.
+**Tests.** `TestDamagedPagesOfRecentIdsAreMadeAgainFromTheBlockLog` and `TestADamagedPageOfRecentIdsIsMendedAndStillGuardsAgainstReplays`.
 
 **Cost.** The pages that a lost page named stay on the disk unused, which is at most some megabytes.
 
-**What is left.** Damage to the page with the head or the validator set still costs a rebuild, since a node needs those to reach its peers.
+**Still open.** The tester's script still shows a rebuild. A dump of its page showed why: on a lightly loaded ledger, the ids share a page with the ledger's own entries `room`, `rules` and `signers`.
+The log does not give those, and a node needs them before it can reach its peers. Mending that page takes a fetch before the engine starts, as for a first state, and that was not tried.
+`TestADamagedPageWithTheValidatorSetIsLeftToPeers` is expected to fail. Pages that hold only ids were mended in tests, and not on real processes.
