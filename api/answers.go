@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"path"
+	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -18,7 +20,12 @@ const (
 	maxAnswerValues = 1 << 20
 	// maxErrorBytes bounds an error, a stream's end and an answer's headers, each of which Connect decodes by itself.
 	maxErrorBytes = 64 << 10
+	// maxSmallBytes leaves 2 KiB for each validator of the largest set.
+	maxSmallBytes = 512 << 10
 )
+
+// smallMethods are those that programs poll. Their answers grow only with the set of validators.
+var smallMethods = []string{"GetStatus", "GetHeader", "GetValidators"}
 
 type answerCodec struct{}
 
@@ -45,6 +52,8 @@ func (c waryClient) Do(request *http.Request) (*http.Response, error) {
 		return nil, proxyErrorOf(response)
 	case response.StatusCode != http.StatusOK:
 		response.Body = http.MaxBytesReader(nil, response.Body, maxErrorBytes)
+	case slices.Contains(smallMethods, path.Base(request.URL.Path)):
+		response.Body = http.MaxBytesReader(nil, response.Body, maxSmallBytes)
 	case isStream(request):
 		response.Body = &waryStream{Closer: response.Body, reader: bufio.NewReaderSize(response.Body, PrefixBytes)}
 	}

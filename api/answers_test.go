@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -79,4 +80,14 @@ func TestAPageThatEndsWithAFullBlockIsRead(t *testing.T) {
 	page, err := cannedNode{http.StatusOK, encodePage(t, full, full)}.dial().GetBlocks(t.Context(), new(harborv1.GetBlocksRequest))
 	require.NoError(t, err)
 	require.Len(t, page.Blocks[1].Results, chain.MaxBlockTxs+1)
+}
+
+func TestAStatusIsNotGivenTheRoomOfAPage(t *testing.T) {
+	for seats, isRead := range map[int]bool{chain.MaxValidators: true, 50_000: false} {
+		absent := slices.Repeat([]string{strings.Repeat("v", 32)}, seats)
+		status, err := proto.Marshal(&harborv1.GetStatusResponse{Node: &harborv1.NodeStatus{Absent: absent}})
+		require.NoError(t, err)
+		_, err = cannedNode{http.StatusOK, status}.dial().GetStatus(t.Context(), new(harborv1.GetStatusRequest))
+		require.Equal(t, isRead, err == nil, err)
+	}
 }

@@ -22,23 +22,29 @@ type Map[K, V any] struct {
 type keySpace struct {
 	prefix string
 	layout keyLayout
+	// place is where it was declared, unless it is a former one.
+	place string
 }
 
 // NewMap declares a collection. Its name is part of every key, so a short one saves memory. An
 // application that has two collections with one name does not start.
 func NewMap[K, V any](name string) Map[K, V] {
-	declareCollection(name)
-	return NewFormerMap[K, V](name)
+	m := NewFormerMap[K, V](name)
+	m.place = declareCollection(name)
+	return m
 }
 
 // NewFormerMap declares a collection as earlier versions had it, under a name that another may have too.
 // It is for replaying their blocks, and for moving its entries to a name of its own.
 func NewFormerMap[K, V any](name string) Map[K, V] {
 	mustBeName(name)
-	return Map[K, V]{&keySpace{name + "/", layOutKey(reflect.TypeFor[K]())}, codec.For[V]()}
+	return Map[K, V]{&keySpace{prefix: name + "/", layout: layOutKey(reflect.TypeFor[K]())}, codec.For[V]()}
 }
 
 func (s *keySpace) start(out []byte, v *View) []byte {
+	if v.uses != nil {
+		v.uses.note(v.namespace, s)
+	}
 	return append(append(out, v.namespace...), s.prefix...)
 }
 
@@ -164,8 +170,9 @@ type Cell[V any] struct{ entries Map[struct{}, V] }
 
 // NewCell declares a cell. Its name must be unique among the application's cells and maps.
 func NewCell[V any](name string) Cell[V] {
-	declareCollection(name)
-	return Cell[V]{NewFormerMap[struct{}, V](name)}
+	entries := NewFormerMap[struct{}, V](name)
+	entries.place = declareCollection(name)
+	return Cell[V]{entries}
 }
 
 // Get returns the value, which is the zero value until it is set.

@@ -65,7 +65,7 @@ func declareHandler(name string) home {
 	return h
 }
 
-func declareCollection(name string) {
+func declareCollection(name string) (place string) {
 	d := declaredBy(1)
 	declared.Lock()
 	defer declared.Unlock()
@@ -73,6 +73,7 @@ func declareCollection(name string) {
 	if !d.isLocal || !slices.Contains(declared.collections[name], d) {
 		declared.collections[name] = append(declared.collections[name], d)
 	}
+	return d.place
 }
 
 // isOf reports whether a collection belongs to the application that has handlers from some scopes. It goes

@@ -32,6 +32,7 @@ type Run struct {
 	// unmetered and currency are set by books.
 	unmetered *View
 	currency  chain.Asset
+	uses      *CollectionUses
 }
 
 type write struct {
@@ -46,7 +47,7 @@ func NewRun(store Store) *Run {
 
 // Context returns a context that is confined to one namespace.
 func (r *Run) Context(namespace string, moment Moment) *Context {
-	view := View{Moment: moment, reader: r.store, namespace: namespace, meter: &r.meter, scratch: make([]byte, 0, MaxKeyBytes)}
+	view := View{Moment: moment, reader: r.store, namespace: namespace, meter: &r.meter, scratch: make([]byte, 0, MaxKeyBytes), uses: r.uses}
 	return &Context{View: view, run: r}
 }
 

@@ -57,6 +57,8 @@ type View struct {
 	meter     *meter
 	// scratch holds keys while they are looked up, which saves an allocation for each.
 	scratch []byte
+	// uses is nil except in tests.
+	uses *CollectionUses
 }
 
 // A meter is the work that is left. It remembers an overrun, since a handler can recover the panic.

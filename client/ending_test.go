@@ -2,11 +2,15 @@ package client_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/client/internal/nodes"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
@@ -32,9 +36,6 @@ func TestEventsDoNotEndAtTheTipOfALedgerThatWentOn(t *testing.T) {
 
 	read := func(urls ...string) (reached uint64, failure error) {
 		quill := s.connect(s.freshProfile(), client.Options{}).Open("quill", 1, 1).At(urls...)
-		// A reader gives its own first look only a moment, and without an answer it stops at the start.
-		_, err := quill.Header(t.Context(), 0)
-		require.NoError(t, err)
 		for page, err := range quill.Events(t.Context(), client.EventFilter{}) {
 			reached, failure = max(reached, page.Cursor.Height), err
 		}
@@ -46,4 +47,25 @@ func TestEventsDoNotEndAtTheTipOfALedgerThatWentOn(t *testing.T) {
 	reached, err := read(atTip.URL, s.good.URL)
 	require.Error(t, err, "a deposit is missing from the pages")
 	require.Equal(t, tip, reached)
+}
+
+func TestAReaderWithSlowNodesGetsTheEventsThatTheyHave(t *testing.T) {
+	s := newSuccession(t, chain.NewestRules)
+	paid := s.paidOn("quill", 25)
+	slow := s.Serve("quill")
+	slow.Behave(servertest.Conduct{Lagging: true})
+	s.paidOn("quill", 1)
+	slow.Lie(func(answer proto.Message) {
+		if _, isHeader := answer.(*harborv1.GetHeaderResponse); isHeader {
+			time.Sleep(nodes.Brief + nodes.HedgeAfter)
+		}
+	})
+	var reached uint64
+	for page, err := range s.connect(s.freshProfile(), client.Options{}).Open("quill", 1, 1).At(slow.URL).Events(t.Context(), client.EventFilter{}) {
+		require.NoError(t, err)
+		if reached = max(reached, page.Cursor.Height); reached > paid.Height {
+			break
+		}
+	}
+	require.Greater(t, reached, paid.Height)
 }

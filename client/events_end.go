@@ -23,7 +23,9 @@ func (r *eventReader) findEnd(ctx context.Context) error {
 		return r.placeFollower(ctx)
 	case r.last == 0:
 		// This only gives the reader something to do while the proof is on its way.
-		r.last = r.glimpseNewest(ctx)
+		// It gets the full patience, since a reader on a slow link would otherwise get no events from a halted ledger.
+		_, _ = r.ledger.verifier.Header(ctx, 0)
+		r.last = r.highestGiven()
 	}
 	switch {
 	case r.filter.After.Height <= r.last:

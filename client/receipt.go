@@ -234,7 +234,8 @@ func (l *Ledger) verifyReceiptHeader(ctx context.Context, header *Header) error 
 	}
 	hash := header.Header.Hash()
 	if slices.Contains(l.client.Profile().ProvenBlocks, hash) {
-		return nil
+		// Whoever put it there may have been misled.
+		return l.verifier.Refute(ctx, header)
 	}
 	if err = l.verifier.VerifyOld(ctx, header); IsOutage(err) {
 		return fmt.Errorf("%w; for a machine without a network, verify the receipt online, and then export that home's network file", err)

@@ -37,3 +37,14 @@ func TestAProfileKeepsOnlyTheBlocksThatWereProvenLast(t *testing.T) {
 	require.Equal(t, learned.ProvenBlocks, stored.ProvenBlocks[1023:])
 	require.NotEqual(t, stored.ProvenBlocks[1022], stored.ProvenBlocks[1023])
 }
+
+func TestNodesOverruleABlockThatTheProfileCallsProven(t *testing.T) {
+	s := newSuccession(t, chain.NewestRules)
+	receipt, forged := s.paidOn("quill", 1), s.fork.paidOn("quill", 1_000_000)
+	s.foundersArePaid()
+	misled := s.freshProfile()
+	misled.ProvenBlocks = []chain.Hash{receipt.Header.Hash(), forged.Header.Hash()}
+	online := s.connect(misled, client.Options{})
+	require.NoError(t, online.VerifyReceipt(t.Context(), receipt))
+	require.ErrorContains(t, online.VerifyReceipt(t.Context(), forged), "it is forged")
+}

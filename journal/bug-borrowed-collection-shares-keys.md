@@ -8,6 +8,9 @@ This bug is open.
 
 **Cause.** An application does not list its collections, so [the check at start](shared-queue-name.md) guesses their owner from the layout of packages.
 
-**Why it is open.** No fix was built. Only a running handler shows which collections it uses, so `apptest` is the place to try one.
+**What was built.** Only a running handler shows which collections it uses. So `apptest` now notes them, and fails a test in which two share a name. That costs a node one comparison for each key.
 
-**Test.** `TestACollectionFromBeneathAnotherApplicationCountsToo` is expected to fail.
+**Why it is open.** A node still starts such an application if no test ran both handlers natively. Counting every collection beneath any application for all of them would refuse programs that run today,
+in which two applications each have a package for storage. Failing the transaction is no cure either, since what a node has seen depends on when it started.
+
+**Test.** `TestHandlersThatUseTwoCollectionsOfOneNameFailTheTest` passes. `TestACollectionFromBeneathAnotherApplicationCountsToo` is expected to fail.

@@ -23,5 +23,5 @@ A transfer of a file gives each node as little as 1.8 s to answer. A silent one 
 
 ## The cost
 
-Nothing is cached, so each new connection waits 5 s while the server is silent. With two silent servers a command's 10 s of patience still run out, though nodes link.
+Nothing is cached, so each new connection waits 5 s while the server is silent.
 A transfer takes twice as long to give up when every node is frozen.

@@ -13,3 +13,6 @@
 **Cost.** If every node has pruned the block and one is down for good, a follower waits for ever, with a line on standard error each minute.
 
 Printing a cursor when nothing matches was suggested too, and is not done: every line of the output is an event today. So a quiet account's stored cursor still ages.
+
+**Why that wait has no fix.** Until a node returns, one that is down for good gives the same silence as one that restarts. A follower that gave up after any fixed time would call blocks gone that still exist.
+A caller who wants a limit sets one on its context, or reads without `--follow`.

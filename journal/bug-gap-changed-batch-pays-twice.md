@@ -23,3 +23,5 @@ the signed transactions; they are read at every check. A second run of a batch n
 | Keep the path's marker for ever | Saving under a new name passes it, and a job that always writes `payouts.csv` would stop |
 
 A finished file in which *every* row's amount or account is changed shares nothing with the old one, and is paid as a new batch.
+
+That has no fix: the same sender, memo and file are also how one pays a second set of people, or a second instalment.

@@ -24,4 +24,4 @@ The refusal now names that step.
 `TestJoiningKeepsTheFilesProvenBlocks` covers a full list.
 
 **Cost.** At most 80 KB in a profile and a network file, which now shows the blocks of the old receipts that its home has checked. Release 0.2.0 ignores the field, and drops it when it saves the profile.
-A block that a client was misled to believe, [just after its signers were paid](bug-paid-set-shown-liable.md), stays believed until its hash is deleted.
+A block that a client was misled to believe, [just after its signers were paid](bug-paid-set-shown-liable.md), stays believed [only while no node proves another](bug-misled-profile-keeps-false-block.md).

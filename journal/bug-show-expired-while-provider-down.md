@@ -14,3 +14,6 @@ transaction, which also covers `--node`.
 **Test.** `TestAPaymentIsNotCalledExpiredWhereItsLedgerCouldNotBeChecked` with the real program, and `TestAPaymentOnAnEarlierLedgerOfTheNameIsNotCalledExpired`.
 
 **Cost.** While the provider is down, `tx show` says `expired` only with `--node`. A ledger of another name is still taken at its nodes' word.
+
+**Why a wrong `--ledger` has no fix.** Take a user who names the right ledger while an unrelated one is dead, and a user who names the wrong one while the right one is dead. The id is a hash and an expiry,
+so the command gets the same input and the same answers from both. The first is owed `expired`, which is true of the named ledger for both. So the second gets it too, with the list of ledgers that could not be checked.

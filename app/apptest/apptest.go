@@ -51,6 +51,7 @@ type Ledger struct {
 	arriving *chain.Transfer
 	// fuel is nil unless the application runs as a module.
 	fuel fuelLog
+	uses app.CollectionUses
 }
 
 // New starts a ledger on the application's newest version. Each prepare adds to its first state.

@@ -57,6 +57,9 @@ func (l *Ledger) advance(span chain.Duration, txs []Tx) []Result {
 			l.t.Fatalf("two runs of block %d gave %s: %s", l.moment.Height, difference, advice)
 		}
 	}
+	if l.uses.Clash != nil {
+		l.t.Fatalf("%v", l.uses.Clash)
+	}
 	l.checkKeyless(final.results)
 	// Few tests look at this result, and they would only see that something did not happen.
 	if test, logs := l.t.(interface{ Log(...any) }); logs && final.results[len(final.results)-1].Err != nil {
@@ -74,6 +77,7 @@ func underAnotherClock(t T, do func()) {
 
 func (l *Ledger) run(draft *state.Draft, senders []chain.Address, txs []Tx) outcome {
 	run := app.NewRun(draft).Serve(l.application)
+	l.uses.Watch(run)
 	var results []Result
 	try := func(budget uint64, sender chain.Address, do func(*app.Context) error) {
 		c := run.Context(app.Namespace, l.moment)

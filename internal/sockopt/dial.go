@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,7 +15,18 @@ const (
 	// nextAddressAfter is how long one of a name's addresses is tried alone, as in RFC 8305.
 	nextAddressAfter = 250 * time.Millisecond
 	maxAddresses     = 8
+	// slowLookup is far longer than a name server takes that answers.
+	slowLookup = 2 * time.Second
 )
+
+// slowLookupAt is for the whole process, as its name servers are.
+var slowLookupAt atomic.Pointer[time.Time]
+
+// AreLookupsSlow reports whether a dial has been waiting for a name server of late.
+func AreLookupsSlow() bool {
+	at := slowLookupAt.Load()
+	return at != nil && time.Since(*at).Abs() < lookupTimeout
+}
 
 // Dial is dialer.DialContext, except that the dialer's Timeout is for each address, and begins once the name has
 // been looked up. A lookup that is cut short starts again at the same silent name server, and so never ends.
@@ -33,7 +45,9 @@ func DialInTurn(ctx context.Context, dialer *net.Dialer, network, address string
 	}
 	lookup, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
+	slow := time.AfterFunc(slowLookup, func() { slowLookupAt.Store(new(time.Now())) })
 	found, err := cmp.Or(dialer.Resolver, net.DefaultResolver).LookupIPAddr(lookup, host)
+	slow.Stop()
 	if err != nil {
 		return nil, 0, &net.OpError{Op: "dial", Net: network, Err: err}
 	}

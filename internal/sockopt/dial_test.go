@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -65,4 +66,19 @@ func TestAnAddressThatConnectsAndStaysSilentGivesWayToTheNext(t *testing.T) {
 	for silent, want := range [][]net.IPAddr{{primary, standby}, {standby, primary}, {primary, standby}} {
 		require.Equal(t, want, inTurn([]net.IPAddr{primary, standby}, silent))
 	}
+}
+
+func TestALookupThatGetsNoAnswerIsNoticed(t *testing.T) {
+	slowLookupAt.Store(nil)
+	require.False(t, AreLookupsSlow())
+	ctx, cancel := context.WithCancel(t.Context())
+	dialer := &net.Dialer{Resolver: &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}}}
+	var dialing sync.WaitGroup
+	defer dialing.Wait()
+	defer cancel()
+	dialing.Go(func() { _, _ = Dial(ctx, dialer, "tcp", "north.harbor.test.:1") })
+	require.Eventually(t, AreLookupsSlow, time.Minute, 10*time.Millisecond)
 }

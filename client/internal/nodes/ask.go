@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor/internal/sleep"
+	"harbor/internal/sockopt"
 )
 
 const (
@@ -29,7 +30,7 @@ type Call[T any] func(context.Context, *Node) (T, error)
 
 // Ask returns the first good answer of any node. wait is how long the call tells a node to wait.
 func Ask[T any](ctx context.Context, p *Pool, wait time.Duration, do Call[T]) (T, error) {
-	return askLong(ctx, p, Timing{Wait: wait}, nil, do)
+	return AskTimed(ctx, p, Timing{Wait: wait}, do)
 }
 
 // Timing says how long a call may take.
@@ -44,8 +45,17 @@ type Timing struct {
 
 // AskTimed is Ask with all of a Timing.
 func AskTimed[T any](ctx context.Context, p *Pool, timing Timing, do Call[T]) (T, error) {
-	return askLong(ctx, p, timing, nil, do)
+	began := time.Now()
+	answer, err := askLong(ctx, p, timing, nil, do)
+	// Two silent name servers use up the patience before any node is reached. The dials have gone on meanwhile.
+	if IsUnserved(err) && time.Since(began) >= p.Patience && areLookupsSlow() {
+		return askLong(ctx, p, timing, nil, do)
+	}
+	return answer, err
 }
+
+// areLookupsSlow is a variable for tests.
+var areLookupsSlow = sockopt.AreLookupsSlow
 
 // askLong is Ask for an answer that may take long to arrive, whose bytes the call counts in flow.
 func askLong[T any](ctx context.Context, p *Pool, timing Timing, flow *inflow, do Call[T]) (answer T, err error) {

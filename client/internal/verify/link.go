@@ -21,6 +21,14 @@ type place struct {
 	height uint64
 }
 
+// Refute fails only if nodes prove that the ledger has another block at a header's height.
+func (l *Ledger) Refute(ctx context.Context, header *Header) error {
+	if hash, unlinked := l.linkedHash(ctx, header.Header.Height); unlinked == nil && hash != header.Header.Hash() {
+		return errForged
+	}
+	return ctx.Err()
+}
+
 // linkedHash returns the hash that the ledger has at a height. It walks down from the next milestone.
 func (l *Ledger) linkedHash(ctx context.Context, height uint64) (_ chain.Hash, err error) {
 	link, known := l.knownLink(height)

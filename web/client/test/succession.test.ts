@@ -114,6 +114,14 @@ test("their true receipt verifies offline once either client has proven it, and 
   await assert.rejects(vault.verifyReceipt(forge({})), /been replaced/);
 });
 
+test("nodes overrule a block that the profile calls proven", async () => {
+  const forged = forge({});
+  const proven_blocks = [genuine.certificate.block, forged.certificate.block];
+  const misled = new Client({ ...(await freshProfile()), proven_blocks });
+  assert.deepEqual(await misled.verifyReceipt(genuine), genuine);
+  await assert.rejects(misled.verifyReceipt(forged), /is forged/);
+});
+
 test("a client that has not heard of their replacement refuses a forgery, and proves a receipt for its vault", async () => {
   const quiet = () => new Client({ ...founding, trust_for: "0s" });
   await assert.rejects(quiet().verifyReceipt(forge({})), /is forged/);

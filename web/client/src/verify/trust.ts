@@ -11,6 +11,8 @@ import { required, signedHeaderOf } from "./messages.js";
 /** Keeps the proven blocks of a profile under 80 KB of JSON. */
 const mostProvenBlocks = 1024;
 
+const forgedHeader = "the header is forged: its validators have been replaced, and the ledger has another block";
+
 /** Runs a read on one of a ledger's nodes, or on each in turn. */
 export type Via = <T>(read: (attempt: Attempt) => Promise<T>) => Promise<T>;
 
@@ -82,15 +84,20 @@ export class Trust {
       if (vouched.height !== signed.header.height) throw new OldSetError(`, and nothing links it: ${cause}`);
       return vouched.hash;
     });
-    if (hash !== signed.certificate.block) {
-      throw new Error("the header is forged: its validators have been replaced, and the ledger has another block");
-    }
+    if (hash !== signed.certificate.block) throw new Error(forgedHeader);
   }
 
   /** Is verify for a receipt's header, which for a set that has been replaced needs nodes only once. */
   async verifyReceiptHeader(ledger: Subject, signed: SignedHeader, via: Via, signal?: AbortSignal): Promise<void> {
     const hash = signed.certificate.block;
-    if ((await this.#advance(ledger, signed, signal)) || this.#provenBlocks.includes(hash)) return;
+    if (await this.#advance(ledger, signed, signal)) return;
+    if (this.#provenBlocks.includes(hash)) {
+      // Whoever put it there may have been misled, so nodes may still prove another block.
+      const linked = await this.linkedHash(ledger, signed.header.height, via).catch(() => hash);
+      signal?.throwIfAborted();
+      if (linked !== hash) throw new Error(forgedHeader);
+      return;
+    }
     await this.verify(ledger, signed, via, signal);
     this.#provenBlocks = [...new Set([...this.#provenBlocks, hash])].slice(-mostProvenBlocks);
   }
