@@ -18,6 +18,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
 	"harbor/light"
@@ -216,7 +217,15 @@ func TestANewBlockPastTheLeaseDoesNotRuleOutATakeover(t *testing.T) {
 		last = quill.Last()
 	})
 	w.provider.Kill()
-	// The validators answer as they would have just before that block.
+	quill := w.justBefore(t, last)
+	standing, err := quill.Standing(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, light.Running, standing.State)
+	require.ErrorIs(t, quill.CheckKept(t.Context(), 1), client.ErrUnchecked)
+}
+
+// justBefore returns a client of quill whose validators answer as they would have just before a block.
+func (w *world) justBefore(t *testing.T, last *ledgertest.Block) *client.Ledger {
 	var nonce atomic.Pointer[chain.Hash]
 	lieIn(func(r *harborv1.GetStandingResponse) {
 		proof, at := &light.Proof{Block: last.CertifiedHeader}, chain.Position{Height: last.Header.Height}
@@ -227,7 +236,7 @@ func TestANewBlockPastTheLeaseDoesNotRuleOutATakeover(t *testing.T) {
 		proto.Reset(r)
 		proto.Merge(r, api.StandingProof(proof))
 	})(w.good)
-	quill := w.connect(w.profile(), client.Options{}).Open("quill", 1, 1).At(serveProxy(t, func(_ http.ResponseWriter, r *http.Request) string {
+	return w.connect(w.profile(), client.Options{}).Open("quill", 1, 1).At(serveProxy(t, func(_ http.ResponseWriter, r *http.Request) string {
 		body, _ := io.ReadAll(r.Body)
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		if asked := new(harborv1.GetStandingRequest); r.URL.Path == harborv1.LedgerServiceGetStandingProcedure && proto.Unmarshal(body, asked) == nil {
@@ -236,10 +245,20 @@ func TestANewBlockPastTheLeaseDoesNotRuleOutATakeover(t *testing.T) {
 		}
 		return w.good.URL
 	}))
-	standing, err := quill.Standing(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, light.Running, standing.State)
-	require.ErrorIs(t, quill.CheckKept(t.Context(), 1), client.ErrUnchecked)
+}
+
+func TestABlockOfTheLeaseThatIsFinishedAfterATakeoverDoesNotHideIt(t *testing.T) {
+	var late *ledgertest.Block
+	w := newTakeover(t, chain.NewestRules, func(quill *ledgertest.Ledger) {
+		quill.Cut = true
+		quill.Send("alice", pay(bob, 100)...)
+		require.NoError(t, quill.MakeBlock())
+		late, quill.Stopped = quill.Last(), true
+	})
+	require.Greater(t, late.Header.Height, w.height)
+	w.provider.Kill()
+	err := w.justBefore(t, late).CheckKept(t.Context(), late.Header.Height)
+	knownbug.Expect(t, "late-block-hides-takeover", func(t require.TestingT) { require.Error(t, err) })
 }
 
 func TestALiarCannotReplayABlockFromBeforeTheNewRulesAsAnOlderNodesWord(t *testing.T) {
