@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -288,4 +289,51 @@ func TestABurstOfConnectionsLeavesANewcomerTimeForItsFirstRequest(t *testing.T) 
 			require.NoError(t, c.Close())
 		}
 	})
+}
+
+// A lineOfCallers gives one connection from each address in turn.
+type lineOfCallers struct {
+	net.Listener
+	addresses []string
+}
+
+type connectionFrom struct {
+	net.Conn
+	address net.Addr
+}
+
+func (c connectionFrom) RemoteAddr() net.Addr { return c.address }
+
+func (l *lineOfCallers) Accept() (net.Conn, error) {
+	if len(l.addresses) == 0 {
+		return nil, io.EOF
+	}
+	near, far := net.Pipe()
+	address := net.TCPAddrFromAddrPort(netip.MustParseAddrPort(l.addresses[0]))
+	l.addresses = l.addresses[1:]
+	return connectionFrom{near, address}, far.Close()
+}
+
+func TestNoCrowdOfAddressesTakesTheAdmittedsPlaces(t *testing.T) {
+	const ledgers, strangers = 3, 20
+	line := &lineOfCallers{addresses: slices.Repeat([]string{"192.0.2.1:1"}, ledgers)}
+	for i := range strangers {
+		line.addresses = append(line.addresses, fmt.Sprintf("198.51.100.%d:1", i))
+	}
+	listener := Limit(line, 8)
+	var hosts []*Conn
+	for i := range ledgers + strangers {
+		c, err := listener.Accept()
+		require.NoError(t, err)
+		if i < ledgers {
+			hosts = append(hosts, c.(*Conn))
+			hosts[i].Serve()
+			hosts[i].Admit()
+		}
+	}
+	for _, host := range hosts {
+		require.False(t, host.isCut())
+		require.NoError(t, host.Close())
+	}
+	require.Equal(t, 8, listener.known.Free())
 }

@@ -3,6 +3,7 @@ package budget
 import (
 	"io"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -21,7 +22,8 @@ func FileShare(most int) int {
 // an idle one, or is told so at once: a client that is refused can go elsewhere, and one that waits cannot.
 type Listener struct {
 	net.Listener
-	places *Budget
+	// known has the places of those who have proved who they are, and places those of all others.
+	places, known *Budget
 	// While all places are taken, connections come in a gap apart, and the next no sooner than due.
 	gap time.Duration
 	due time.Time
@@ -39,7 +41,7 @@ const (
 func Limit(listener net.Listener, most int) *Listener {
 	places := New(FileShare(most))
 	places.sparesUnread = true
-	return &Listener{Listener: listener, places: places, gap: min(fastestTurnover/time.Duration(max(places.limit, 1)), widestGap)}
+	return &Listener{Listener: listener, places: places, known: New(places.limit), gap: min(fastestTurnover/time.Duration(max(places.limit, 1)), widestGap)}
 }
 
 const tooManyConnections = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\ntoo many connections; try again, or ask another node\n"
@@ -52,12 +54,13 @@ func (l *Listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		l.pace()
-		c := &Conn{Conn: socket}
+		c := &Conn{Conn: socket, listener: l}
 		// A place stands for a file, so it is free once the socket is closed. Waiting for the connection's
 		// goroutine to notice would hold up every newcomer.
 		c.Caller = NewCaller(socket.RemoteAddr().String(), func() {
 			_ = socket.Close() // A socket that fails to close is gone all the same.
 			l.places.Give(c.Caller, 1)
+			l.known.Give(c.Caller, 1)
 		})
 		c.socket = socket
 		if l.places.Take(c.Caller, 1) {
@@ -83,6 +86,21 @@ func (l *Listener) pace() {
 type Conn struct {
 	net.Conn
 	*Caller
+	listener *Listener
+	admit    sync.Once
+}
+
+// Admit is for a caller who has proved to be welcome. From then on only others of that kind can take its place.
+// They have as many places again, and where none can be had the caller keeps the one that it has.
+func (c *Conn) Admit() {
+	c.admit.Do(func() {
+		if c.listener.known.Take(c.Caller, 1) {
+			c.listener.places.Give(c.Caller, 1)
+		}
+		if c.isCut() { // That may have come just before it took the place.
+			c.listener.known.Give(c.Caller, 1)
+		}
+	})
 }
 
 // Refuse turns a new connection away. Its buffer is empty, so this cannot block, and a failure changes nothing.

@@ -32,7 +32,9 @@ func (s *server) admitting(handle func(http.ResponseWriter, *http.Request, calle
 			http.Error(w, fmt.Sprintf("it does not know this host; on the signer, run `harbor signer allow NAME %v`", id), http.StatusForbidden)
 			return
 		}
-		defer r.Context().Value(connectionKey{}).(*tls.Conn).NetConn().(*budget.Conn).Serve()()
+		conn := r.Context().Value(connectionKey{}).(*tls.Conn).NetConn().(*budget.Conn)
+		defer conn.Serve()()
+		conn.Admit()
 		if err := handle(w, r, c); err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 		}

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	// maxConnections has room for 16 hosts of every ledger. Only those of allowed hosts are safe from being cut off for a newer one.
+	// maxConnections has room for 16 hosts of every ledger. Strangers have as many places of their own, so they can cut off no allowed host.
 	maxConnections = 16 * chain.MaxLedgers
 	requestWithin  = 5 * time.Second
 	reloadEvery    = time.Second
