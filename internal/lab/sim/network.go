@@ -338,7 +338,7 @@ func (p *process) ClockGap(id peer.ID) (peer.ClockGap, bool) {
 	e := p.endTo(id)
 	const firstReading, laterReadings = 2 * time.Second, 4 * time.Second
 	w := p.world
-	if e == nil || w.weather != nil && w.now < e.linkedAt+firstReading {
+	if e == nil || p.ignoresOtherClocks || w.weather != nil && w.now < e.linkedAt+firstReading {
 		return peer.ClockGap{}, false
 	}
 	far, step := e.far.owner.node, e.far.owner.step

@@ -30,6 +30,8 @@ type node struct {
 	disk          *memdisk.Disk
 	// skew is how far its clock is always off, and step how far a fault has moved it besides.
 	skew, step time.Duration
+	// ignoresOtherClocks makes it stamp blocks by its own, however far off that is.
+	ignoresOtherClocks bool
 	// stepBefore is what step was until an exam changed it, at steppedAt.
 	stepBefore, steppedAt time.Duration
 	// distance is its share of the latency to any other node.

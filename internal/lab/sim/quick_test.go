@@ -332,3 +332,24 @@ func TestABusyQuickLedgerMissesNoBlockAfterASkippedRound(t *testing.T) {
 	s.grow(c, 1)
 	require.Less(t, c.newest().finalAt-skipped.finalAt, 1200*time.Millisecond)
 }
+
+func TestALeaderThatStampsAheadCostsTheNextNoTurn(t *testing.T) {
+	t.Parallel()
+	p := withCheat(quickPlan(4), mute)
+	p.latency, p.skew = time.Millisecond, 0
+	s, c, _ := newBusyScript(t, p)
+	cheat := s.validators[3]
+	cheat.cheat = func(*end, *wire.Message) bool { return false }
+	n := cheat.nodes[c.genesis.Ledger]
+	n.ignoresOtherClocks, n.step = true, 1400*time.Millisecond
+	s.turns(c, 4)
+	first, ahead := c.height(), 0
+	s.turns(c, 16)
+	for _, b := range c.blocks[first:] {
+		require.Zero(t, b.Certificate.Round, "block %d", b.Header.Height)
+		if b.Header.Time.Std().Sub(epoch.Std()) > b.finalAt+time.Second {
+			ahead++
+		}
+	}
+	require.Positive(t, ahead)
+}
