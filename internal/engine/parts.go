@@ -85,7 +85,7 @@ func (e *Engine) assemble() {
 	if e.seat.Restart = consensus.NewRecovery(e.seat.Keys, e.seat.OnDisk()); e.pen.Memory().Lost {
 		e.seat.Restart.LoseData()
 	}
-	e.recovery = &recovery.Recovery{Env: env, Seat: e.seat, Nonce: c.Nonce}
+	e.recovery = &recovery.Recovery{Env: env, Seat: e.seat, Ahead: e.sync.Ahead, Nonce: c.Nonce}
 	e.standing = standing.NewWatcher(standing.Config{
 		Env: env, Seat: e.seat, Recovery: e.recovery, Sync: e.sync, Blocks: e.blocks, Snapshots: e.snapshots, Dialer: e.dialer,
 		OnCaughtUp: c.OnCaughtUp,

@@ -8,6 +8,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/knownbug"
+	"harbor/internal/p2p/wire"
 	"harbor/internal/signer"
 	"harbor/internal/storage/disk/memdisk"
 )
@@ -59,7 +60,11 @@ func TestRebootedValidatorsAbandonABlockThatOneSignerHasPassed(t *testing.T) {
 // rollBackFounders returns a block that a peer holds, and the one that a founder has in its place once all of them have
 // been rolled back. That peer dials after 3 s, or never.
 func rollBackFounders(t *testing.T, founders int, isDialled bool) (saved, held chain.Hash) {
-	c := newCluster(t, founders)
+	return newCluster(t, founders).rollBackFounders(8, isDialled, func() {})
+}
+
+func (c *cluster) rollBackFounders(from uint64, isDialled bool, onBoot func()) (saved, held chain.Hash) {
+	founders := len(c.members)
 	var snapshots []*memdisk.Disk
 	c.restartAll(func() {
 		for _, m := range c.members {
@@ -68,7 +73,7 @@ func rollBackFounders(t *testing.T, founders int, isDialled bool) (saved, held c
 	})
 	founder, newcomer := c.members[0], c.start()
 	c.link(founder, newcomer)
-	c.reach(8)
+	c.reach(from)
 	last := newcomer.Head()
 	c.unlink(founder, newcomer)
 
@@ -78,6 +83,7 @@ func rollBackFounders(t *testing.T, founders int, isDialled bool) (saved, held c
 	}
 	c.rebootAll(func() {})
 	founder, c.members = c.members[0], append(c.members, newcomer)
+	onBoot()
 	c.pass(3 * time.Second)
 	if isDialled {
 		for _, m := range c.members[:founders] {
@@ -96,6 +102,29 @@ func TestARolledBackFounderWaitsToBeDialled(t *testing.T) {
 func TestFoundersThatAreAllRolledBackWaitToBeDialled(t *testing.T) {
 	saved, held := rollBackFounders(t, 2, true)
 	require.Equal(t, saved, held)
+}
+
+func TestARolledBackFounderSignsNothingWhileItFetchesALaterState(t *testing.T) {
+	for name, late := range map[string]struct {
+		span time.Duration
+		is   func(*wire.Message) bool
+	}{
+		"header": {8 * time.Second, func(m *wire.Message) bool { return m.Block != nil }},
+		"state":  {30 * time.Second, func(m *wire.Message) bool { return m.Chunk != nil || m.Block != nil && m.Block.Height < 10 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			saved, held := c.rollBackFounders(30, true, func() {
+				founder, until := c.members[0], c.now+late.span
+				onDisk := founder.Blocks().Last()
+				c.loses = func(_ letter, m *wire.Message) bool {
+					require.True(t, c.now >= until || founder.Blocks().Last() == onDisk, "it has made a block of its own")
+					return c.now < until && late.is(m)
+				}
+			})
+			require.Equal(t, saved, held)
+		})
+	}
 }
 
 func TestARolledBackFounderThatNobodyCanReachDoesNotFork(t *testing.T) {

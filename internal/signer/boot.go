@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"harbor/chain"
 	"harbor/internal/storage/disk"
 )
 
@@ -24,13 +25,27 @@ func isOfAnotherBoot(boot string) func(name string) bool {
 	return func(name string) bool { return strings.HasPrefix(name, bootPrefix) && name != bootPrefix+boot }
 }
 
+// IsUnmarked reports whether the record in a folder names no boot, where the system has one. Release 0.4.0 left it so,
+// and its disk looks the same however often it is rolled back.
+func IsUnmarked(folder, boot string) bool {
+	names := namesIn(folder)
+	return boot != "" && HasRecord(names) && !slices.ContainsFunc(names, isOfAnotherBoot(""))
+}
+
 // IsUnsure reports whether S7 applies to the record in a folder, which a signer may have open.
 func IsUnsure(folder, boot string) bool {
 	if found, _, err := peek(folder); err == nil && found.isUnsure {
 		return true
 	}
+	return IsUnmarked(folder, boot) || slices.ContainsFunc(namesIn(folder), isOfAnotherBoot(boot))
+}
+
+func namesIn(folder string) (names []string) {
 	entries, _ := os.ReadDir(folder) // Without a folder the record is lost, which is more than unsure.
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return isOfAnotherBoot(boot)(entry.Name()) })
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names
 }
 
 // Doubt makes S7 apply to a record of which nobody knows in which boot it was last written.
@@ -39,18 +54,28 @@ func Doubt(folder disk.FS) error { return markBoot(folder, unknownBoot) }
 // Vouch says that a record is the newest in this boot. Left to the next signer, that would be missing from a snapshot taken meanwhile.
 func Vouch(folder disk.FS, boot string) error { return markBoot(folder, boot) }
 
-// markBoot replaces the marks of all other boots. Given none, it leaves the next signer to mark its own.
+// markBoot replaces the marks of all other boots. Given none, it only removes them.
 func markBoot(folder disk.FS, boot string) error {
 	if boot != "" {
-		mark, err := folder.Open(bootPrefix + boot)
-		if err != nil {
+		if err := leaveMark(folder, bootPrefix+boot); err != nil {
 			return err
 		}
+	}
+	return removeMarks(folder, isOfAnotherBoot(boot))
+}
+
+func leaveMark(folder disk.FS, name string) error {
+	mark, err := folder.Open(name)
+	if err == nil {
 		_ = mark.Close() // It is empty.
 	}
+	return err
+}
+
+func removeMarks(folder disk.FS, isOutdated func(name string) bool) error {
 	names, err := folder.List()
 	for _, name := range names {
-		if isOfAnotherBoot(boot)(name) {
+		if isOutdated(name) {
 			err = errors.Join(err, folder.Remove(name))
 		}
 	}
@@ -63,10 +88,16 @@ func (s *Signer) checkBoot(found *state) error {
 	if err != nil {
 		return err
 	}
-	if found.isUnsure = found.isUnsure || slices.ContainsFunc(names, isOfAnotherBoot(s.config.Boot)); !found.isUnsure {
+	found.doubtedThrough = doubtedThrough(names)
+	if found.isUnsure = found.isUnsure || s.config.Unmarked || slices.ContainsFunc(names, isOfAnotherBoot(s.config.Boot)); !found.isUnsure {
 		s.noteSure()
-	} else if !found.Lost {
+		return nil
+	}
+	if !found.Lost {
 		_ = markBoot(s.config.Disk, waitingBoot) // Otherwise the older mark stays.
+	}
+	if s.config.Genesis.Ledger == chain.ProviderID {
+		found.doubtedThrough = untilNextVote
 	}
 	return nil
 }

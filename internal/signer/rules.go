@@ -63,6 +63,9 @@ func (c *change) noteCleared(height uint64) {
 	if c.isUnsure = false; c.RecoveredAt == untilNextVote {
 		c.RecoveredAt = height - 1
 	}
+	if c.doubtedThrough == untilNextVote {
+		c.doubtedThrough = height - 1
+	}
 }
 
 func (c *change) add(s chain.Statement) error {

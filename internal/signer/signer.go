@@ -50,6 +50,8 @@ type state struct {
 	keys  keyring
 	// isUnsure means that S7 applies.
 	isUnsure bool
+	// doubtedThrough is the provider's height when S7 last ended there, or untilNextVote. Elsewhere it is 0.
+	doubtedThrough uint64
 }
 
 var errClosed = errors.New("the signer has been closed")
@@ -207,9 +209,7 @@ func (s *Signer) change(proof *Proof, apply func(*change) error) (*Reply, error)
 	if s.failed = s.file.store(&next); s.failed != nil {
 		return nil, s.failed
 	}
-	if before := s.stored.Swap(&next); before.isUnsure && !next.isUnsure {
-		s.noteSure()
-	}
+	s.noteDoubts(s.stored.Swap(&next), &next)
 	memory := next.memory()
 	memory.Opening, memory.Lock = withoutSignatures(memory.Opening), withoutSignatures(memory.Lock)
 	return &Reply{Memory: memory}, nil

@@ -186,7 +186,7 @@ func (s *Sync) trustBlock(head *ledger.Head) {
 		err = light.Reach(head.Domain, head.Height+1, head.NextSigners, &record.CertifiedHeader, record.Signers, fetch)
 	}
 	if err == nil {
-		r.record, r.progressAt = record, s.asker.now
+		r.record, r.progressAt, s.proven = record, s.asker.now, max(s.proven, r.height)
 	} else if !errors.Is(err, errNotYet) {
 		clear(r.fetched)
 		s.asker.reject(got)

@@ -63,6 +63,8 @@ type Sync struct {
 	anchor   anchor
 	trial    *trial
 	mending  *mending
+	// proven is the height of the newest snapshot whose block has been trusted.
+	proven uint64
 	// blocksResumeAt is 0 until a download begins, and again once one has succeeded.
 	blocksResumeAt time.Duration
 	// roomAt is when to see again whether a state fits the disk, and tooLittle the free room that the last one outgrew.
@@ -150,6 +152,9 @@ func (s *Sync) NetworkHolds(height uint64) {
 		}
 	}
 }
+
+// Ahead returns the highest block that any peer claims to hold, and the highest snapshot that is known to be final.
+func (s *Sync) Ahead() (claimed, proven uint64) { return s.asker.highest(), s.proven }
 
 // Unlinked forgets a peer.
 func (s *Sync) Unlinked(id peer.ID) {

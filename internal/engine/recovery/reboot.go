@@ -15,16 +15,22 @@ func (r *Recovery) rulesOutRollback(h *height.Height) bool {
 
 // awaitsNewcomers holds back a validator for whom only others in the same doubt vouch, or who seems to be the only one. Any who joined
 // after their disks' time are unknown to it, but redial it within seconds. Their first block then holds a vote that puts it under R9.
+// If they send a state instead, the wait lasts until that is whole, however long it takes.
 func (r *Recovery) awaitsNewcomers(h *height.Height) bool {
-	return h.Self >= 0 && !r.hasAwaitedNewcomers && !r.Seat.Restart.IsVouchedFor(r.levelHeight(h), h.Set)
+	_, proven := r.Ahead()
+	return h.Self >= 0 && (!r.hasAwaitedNewcomers || proven > h.Parent.Height) && !r.Seat.Restart.IsVouchedFor(r.levelHeight(h), h.Set)
 }
 
 // EndsWaitForNewcomers reports, once, that they have had their time. Settle must follow.
-func (r *Recovery) EndsWaitForNewcomers(alarm *pace.Alarm) bool {
+func (r *Recovery) EndsWaitForNewcomers(h *height.Height, alarm *pace.Alarm) bool {
 	if r.hasAwaitedNewcomers || !r.Seat.Restart.IsUnsure() {
 		return false
 	}
-	r.hasAwaitedNewcomers = alarm.Reached(r.startUptime + pace.StalledAfter)
+	wait := pace.StalledAfter
+	if claimed, _ := r.Ahead(); claimed > h.Parent.Height { // Anyone can claim that, so the time for a proof has a bound.
+		wait += pace.GiveUpAfter
+	}
+	r.hasAwaitedNewcomers = alarm.Reached(r.startUptime + wait)
 	return r.hasAwaitedNewcomers
 }
 

@@ -31,6 +31,8 @@ import (
 type Recovery struct {
 	*part.Env
 	Seat *seat.Seat
+	// Ahead is that of the node's catchup.Sync.
+	Ahead func() (claimed, proven uint64)
 	// Nonce is drawn at random for each start.
 	Nonce chain.Hash
 	// Checkpoint is the newest that the node knows of, or nil.

@@ -195,7 +195,7 @@ func (w *Watcher) Inquire(h *height.Height, alarm *pace.Alarm) peerset.Audience 
 
 // Prove keeps CaughtUp up to date, sends the echoes that readers need, and ends their waits.
 func (w *Watcher) Prove(h *height.Height, alarm *pace.Alarm) {
-	if w.Recovery.EndsWaitForNewcomers(alarm) {
+	if w.Recovery.EndsWaitForNewcomers(h, alarm) {
 		w.Weigh(h)
 		alarm.Set(alarm.Now) // The voter has had its turn.
 	}

@@ -29,11 +29,26 @@ func (l Ledger) beginIfNew(config signer.Config) error {
 	since, isWhole := l.providerWholeSince()
 	hasRun := exists(markerPath(l.Home, id)) || config.Retired != nil && config.Retired()
 	if !isBrought && isWhole && since < max(l.Genesis.ProviderHeight, 1) && !hasRun && len(config.Keys) > 0 {
-		if err := signer.Create(config.Disk, config.PublicKeys()...); err != nil {
+		if err := l.begin(config); err != nil {
 			return err
 		}
 	}
 	return writeEmpty(begunPath(l.Home, id))
+}
+
+// begin passes on any doubt of the provider's record, since a disk that was rolled back would not remember the consumer.
+func (l Ledger) begin(config signer.Config) error {
+	names, err := config.Disk.List()
+	if err != nil || signer.HasRecord(names) {
+		return err
+	}
+	if !signer.MayHaveForgottenLaunch(Folder(l.Home, chain.ProviderID), config.Boot, l.Genesis.ProviderHeight) {
+		return vouchAfter(config.Disk, signer.Create(config.Disk, config.PublicKeys()...))
+	}
+	if err := signer.Doubt(config.Disk); err != nil {
+		return err
+	}
+	return signer.Create(config.Disk, config.PublicKeys()...)
 }
 
 func noteAllBegun(h home.Home) error {

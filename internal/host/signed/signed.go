@@ -61,6 +61,7 @@ func (l Ledger) open(config signer.Config) (*Signer, error) {
 		err = olderRelease{l, folder}.handOver()
 	}
 	if err == nil {
+		config.Unmarked = signer.IsUnmarked(Folder(l.Home, l.Genesis.Ledger), config.Boot)
 		opened.session, err = signer.Open(config)
 	}
 	if err != nil {

@@ -2,6 +2,7 @@ package signed
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -92,4 +93,42 @@ func TestARecordThatNoSignerHasOpenedSinceACommandIsUnsureAfterAReboot(t *testin
 			require.True(t, signer.IsUnsure(folder, presentBoot()), "a new key says nothing of an old record")
 		})
 	}
+}
+
+func TestARecordThatNamesNoBootIsUnsure(t *testing.T) {
+	if presentBoot() == "" {
+		t.Skip("this system does not name its boots")
+	}
+	provider := ledgerIn(t, home.Home(t.TempDir()), chain.ProviderID, 0)
+	require.NoError(t, Begin(provider.Home, chain.ProviderID, ownKey.Public()))
+	vote(t, provider, chain.KindPrepare, 1, chain.Hash{1})
+	// Release 0.4.0 leaves no mark.
+	require.NoError(t, os.Remove(filepath.Join(Folder(provider.Home, chain.ProviderID), "boot-"+presentBoot())))
+	require.True(t, provider.IsCopy())
+	require.True(t, recall(t, provider).Standing.Lost)
+
+	require.NoError(t, provider.ConfirmMove())
+	require.False(t, recall(t, provider).Standing.Lost)
+}
+
+func TestAConsumerThatARolledBackSignerMayHaveRunBeginsUnsure(t *testing.T) {
+	h := home.Home(t.TempDir())
+	provider := ledgerIn(t, h, chain.ProviderID, 0)
+	require.NoError(t, Begin(h, chain.ProviderID, ownKey.Public()))
+	beginsUnsure := func(id chain.LedgerID, launchedAt uint64) bool {
+		reply := recall(t, ledgerIn(t, h, id, launchedAt))
+		require.False(t, reply.Memory.Lost)
+		return reply.Standing.Lost
+	}
+	require.False(t, beginsUnsure(1, 1))
+
+	require.NoError(t, change(h, chain.ProviderID, signer.Doubt))
+	require.True(t, beginsUnsure(2, 50))
+
+	askOnce(t, provider, &signer.Request{Recover: new(signer.Recover)})
+	require.True(t, beginsUnsure(3, 50), "the node may still be running its log")
+
+	vote(t, provider, chain.KindPrepare, 2, chain.Hash{1})
+	require.True(t, beginsUnsure(4, 1))
+	require.False(t, beginsUnsure(5, 2))
 }
