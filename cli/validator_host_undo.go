@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -41,24 +40,19 @@ func (p *program) readersOf(ctx context.Context, r *records, genesis *chain.Gene
 	return found, ctx.Err()
 }
 
-func (p *program) heightReadBy(ctx context.Context, reader *chain.Genesis, read chain.LedgerID) (height uint64, _ error) {
+func (p *program) heightReadBy(ctx context.Context, reader *chain.Genesis, read chain.LedgerID) (uint64, error) {
 	c, err := p.Connect()
 	if err != nil {
 		return 0, err
 	}
-	if reader.Ledger == chain.ProviderID {
+	// Nothing can be proven while the provider waits, if only for its stopped signer. A node that overstates only makes the command refuse.
+	height, err := c.Open(reader.Name, reader.Ledger, reader.Slot).HeightRead(ctx, read)
+	if err != nil && reader.Ledger == chain.ProviderID {
+		// Its nodes may be of an older release, or have done with that consumer.
 		record, err := c.Record(ctx, read)
 		return record.ReportedHeight, err
 	}
-	// Nothing can be proven while the provider waits. A node that overstates only makes the command refuse.
-	answers, _ := c.Open(reader.Name, reader.Ledger, reader.Slot).Survey(ctx)
-	if len(answers) == 0 {
-		return 0, errors.New("no node answers")
-	}
-	for _, status := range answers {
-		height = max(height, status.ProviderHeight)
-	}
-	return height, nil
+	return height, err
 }
 
 // newestServed is the height of the newest block that any node can prove.
@@ -115,7 +109,7 @@ func (p *program) checkAbandon(ctx context.Context, r *records, genesis *chain.G
 func (p *program) checkForget(ctx context.Context, r *records, genesis *chain.Genesis) error {
 	read, err := p.readersOf(ctx, r, genesis)
 	if err == nil && len(read.unknown) > 0 {
-		return fmt.Errorf("%s; start the validator, and get the provider going before any consumer, or pass --force", read.doubt(genesis))
+		return fmt.Errorf("%s; start the validator, and try again once its nodes have run their blocks, or pass --force", read.doubt(genesis))
 	}
 	if err != nil || len(read.beyond(0)) == 0 {
 		return err

@@ -119,6 +119,20 @@ func TestAHistoryEndsAtTheFirstEntryThatATakeoverHasUndone(t *testing.T) {
 	require.Equal(t, []uint64{ledgertest.Funds, 1, 2}, amounts)
 }
 
+func TestANodeThatKnowsItsStateToBeUndoneStillGivesTheHistoryThatIsKept(t *testing.T) {
+	w := newTakeover(t, chain.FairRules, func(quill *ledgertest.Ledger) { quill.Send("alice", pay(carol, 100)...) })
+	indexed := w.ServeIndexed("quill", w.height)
+	indexed.Behave(servertest.Conduct{Undone: true})
+	var amounts []uint64
+	for entries, err := range w.connect(w.profile(), client.Options{}).Open("quill", 1, 1).At(indexed.URL).History(t.Context(), bob) {
+		require.NoError(t, err)
+		for _, entry := range entries {
+			amounts = append(amounts, entry.Amount)
+		}
+	}
+	require.Equal(t, []uint64{ledgertest.Funds, 1, 2}, amounts)
+}
+
 func TestAHistoryFailsIfATakeoverUndoesAnEntryThatItsCallerHolds(t *testing.T) {
 	t.Parallel()
 	w := serveWorld(t, servertest.NewOf(t, ledgertest.Config{Start: chain.TimeOf(time.Now().Add(-time.Hour)), Consumers: []string{"quill"}}))

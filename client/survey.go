@@ -2,8 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 
+	"harbor/api/harborv1"
+	"harbor/chain"
 	"harbor/client/internal/nodes"
 )
 
@@ -20,6 +23,41 @@ func (l *Ledger) Survey(ctx context.Context) (answers []*Status, asked int) {
 		}
 	})
 	return answers, len(all.pool.All())
+}
+
+// HeightRead asks every node for the newest block of another ledger that this one has read, and returns the highest. That is
+// unproven, so it works while a ledger waits. It fails if no node says, or if one holds later blocks than any has run.
+func (l *Ledger) HeightRead(ctx context.Context, other chain.LedgerID) (height uint64, _ error) {
+	var mu sync.Mutex
+	var held, run uint64
+	var isSaid bool
+	all := l.everywhere()
+	all.pool.AskAll(ctx, func(ctx context.Context, n *nodes.Node) {
+		m, err := all.pool.StatusFor(ctx, n, &harborv1.GetStatusRequest{ConsumerId: uint32(other)})
+		if err != nil || other != chain.ProviderID && m.ReadHeight == nil {
+			return
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if isSaid, run = true, max(run, m.Height); !m.Node.GetCaughtUp() { // Any other is only saving a block.
+			held = max(held, m.LogHeight)
+		}
+		if other == chain.ProviderID {
+			height = max(height, m.ProviderHeight)
+			return
+		}
+		// The provider is brought back first. A consumer's peers may still claim blocks that are gone.
+		if height = max(height, m.GetReadHeight()); !m.Node.GetCaughtUp() {
+			held = max(held, m.Node.GetNetworkHeight())
+		}
+	})
+	switch {
+	case !isSaid:
+		return 0, errors.New("no node answers")
+	case held > run:
+		return 0, errors.New("its nodes have yet to run its newest blocks")
+	}
+	return height, nil
 }
 
 // Newest asks every node for its newest block, and returns the highest. It is for saving what is left of a ledger whose

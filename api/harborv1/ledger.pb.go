@@ -24,7 +24,9 @@ const (
 )
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks the provider for read_height of this consumer.
+	ConsumerId    uint32 `protobuf:"varint,1,opt,name=consumer_id,json=consumerId,proto3" json:"consumer_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -59,6 +61,13 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *GetStatusRequest) GetConsumerId() uint32 {
+	if x != nil {
+		return x.ConsumerId
+	}
+	return 0
+}
+
 type GetStatusResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Network  string                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
@@ -91,7 +100,11 @@ type GetStatusResponse struct {
 	StateBytes      uint64 `protobuf:"varint,18,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	StateLimitBytes uint64 `protobuf:"varint,19,opt,name=state_limit_bytes,json=stateLimitBytes,proto3" json:"state_limit_bytes,omitempty"`
 	// What a transaction pays, besides the fee, for each whole KiB that it adds to the state.
-	StatePrice    uint64 `protobuf:"varint,20,opt,name=state_price,json=statePrice,proto3" json:"state_price,omitempty"`
+	StatePrice uint64 `protobuf:"varint,20,opt,name=state_price,json=statePrice,proto3" json:"state_price,omitempty"`
+	// The newest block in this node's log. While that is above height, the node has yet to run blocks that it holds.
+	LogHeight uint64 `protobuf:"varint,21,opt,name=log_height,json=logHeight,proto3" json:"log_height,omitempty"`
+	// The newest block of the request's consumer that the provider has read, if it still takes that one's packets.
+	ReadHeight    *uint64 `protobuf:"varint,22,opt,name=read_height,json=readHeight,proto3,oneof" json:"read_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +275,20 @@ func (x *GetStatusResponse) GetStateLimitBytes() uint64 {
 func (x *GetStatusResponse) GetStatePrice() uint64 {
 	if x != nil {
 		return x.StatePrice
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetLogHeight() uint64 {
+	if x != nil {
+		return x.LogHeight
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetReadHeight() uint64 {
+	if x != nil && x.ReadHeight != nil {
+		return *x.ReadHeight
 	}
 	return 0
 }
@@ -2892,7 +2919,9 @@ type QueryRequest struct {
 	KnownHeight uint64 `protobuf:"varint,5,opt,name=known_height,json=knownHeight,proto3" json:"known_height,omitempty"`
 	// Says that the caller, when it runs the query over the proof, knows version 6 of the rules, and leaves quick blocks out of the height.
 	// Without it, a node proves no answer of a native application that would then differ.
-	CountsTurns   bool `protobuf:"varint,6,opt,name=counts_turns,json=countsTurns,proto3" json:"counts_turns,omitempty"`
+	CountsTurns bool `protobuf:"varint,6,opt,name=counts_turns,json=countsTurns,proto3" json:"counts_turns,omitempty"`
+	// Says that the caller has a use for an answer from a block that a vote or a takeover has undone. Without it, a node that knows so refuses.
+	TakesUndone   bool `protobuf:"varint,7,opt,name=takes_undone,json=takesUndone,proto3" json:"takes_undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2965,6 +2994,13 @@ func (x *QueryRequest) GetKnownHeight() uint64 {
 func (x *QueryRequest) GetCountsTurns() bool {
 	if x != nil {
 		return x.CountsTurns
+	}
+	return false
+}
+
+func (x *QueryRequest) GetTakesUndone() bool {
+	if x != nil {
+		return x.TakesUndone
 	}
 	return false
 }
@@ -4696,8 +4732,10 @@ var File_harbor_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16harbor/v1/ledger.proto\x12\tharbor.v1\x1a\x15harbor/v1/chain.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x94\x05\n" +
+	"\x16harbor/v1/ledger.proto\x12\tharbor.v1\x1a\x15harbor/v1/chain.proto\"3\n" +
+	"\x10GetStatusRequest\x12\x1f\n" +
+	"\vconsumer_id\x18\x01 \x01(\rR\n" +
+	"consumerId\"\xe9\x05\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x1b\n" +
 	"\tledger_id\x18\x02 \x01(\rR\bledgerId\x12\x12\n" +
@@ -4723,7 +4761,12 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"stateBytes\x12*\n" +
 	"\x11state_limit_bytes\x18\x13 \x01(\x04R\x0fstateLimitBytes\x12\x1f\n" +
 	"\vstate_price\x18\x14 \x01(\x04R\n" +
-	"statePrice\"\xd3\x03\n" +
+	"statePrice\x12\x1d\n" +
+	"\n" +
+	"log_height\x18\x15 \x01(\x04R\tlogHeight\x12$\n" +
+	"\vread_height\x18\x16 \x01(\x04H\x00R\n" +
+	"readHeight\x88\x01\x01B\x0e\n" +
+	"\f_read_height\"\xd3\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12%\n" +
@@ -4918,7 +4961,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\rR\x03due\x12\x1a\n" +
 	"\battended\x18\x03 \x01(\rR\battended\x12\x14\n" +
-	"\x05marks\x18\x04 \x01(\tR\x05marks\"\xc0\x01\n" +
+	"\x05marks\x18\x04 \x01(\tR\x05marks\"\xe3\x01\n" +
 	"\fQueryRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\frequest_json\x18\x02 \x01(\tR\vrequestJson\x12\x1d\n" +
@@ -4926,7 +4969,8 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"min_height\x18\x03 \x01(\x04R\tminHeight\x12\x14\n" +
 	"\x05prove\x18\x04 \x01(\bR\x05prove\x12!\n" +
 	"\fknown_height\x18\x05 \x01(\x04R\vknownHeight\x12!\n" +
-	"\fcounts_turns\x18\x06 \x01(\bR\vcountsTurns\"\xc3\x02\n" +
+	"\fcounts_turns\x18\x06 \x01(\bR\vcountsTurns\x12!\n" +
+	"\ftakes_undone\x18\a \x01(\bR\vtakesUndone\"\xc3\x02\n" +
 	"\rQueryResponse\x12\x1f\n" +
 	"\vanswer_json\x18\x01 \x01(\tR\n" +
 	"answerJson\x12\x18\n" +
@@ -5295,6 +5339,7 @@ func file_harbor_v1_ledger_proto_init() {
 		return
 	}
 	file_harbor_v1_chain_proto_init()
+	file_harbor_v1_ledger_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -8,6 +8,7 @@ import (
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/engine"
+	"harbor/internal/node/server"
 )
 
 // endingFile, in the node's folder, holds a keptEnding.
@@ -77,7 +78,7 @@ func (n *Node) learnHeirs() {
 // checkNotPastEnd fails if the node's state holds blocks that a vote or a takeover has given up.
 func (n *Node) checkNotPastEnd() error {
 	if r, own := n.retirement.Load(), n.newest.Load().Height; r != nil && r.Ended && own > r.Reached {
-		return fmt.Errorf("the ledger ended at block %d, and this node's state is that of block %d, which was undone; ask another node, or the ledger's successor", r.Reached, own)
+		return fmt.Errorf("the ledger ended at block %d, and this node's state is that of block %d, which %w; ask another node, or the ledger's successor", r.Reached, own, server.ErrUndone)
 	}
 	return nil
 }

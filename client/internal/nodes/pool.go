@@ -124,7 +124,12 @@ func (p *Pool) MoveOn() { p.Prefer((p.Preferred() + 1) % len(p.All())) }
 
 // Status returns what a node says of itself, and fails if it serves another ledger.
 func (p *Pool) Status(ctx context.Context, n *Node) (*harborv1.GetStatusResponse, error) {
-	m, err := n.Service().GetStatus(ctx, &harborv1.GetStatusRequest{})
+	return p.StatusFor(ctx, n, &harborv1.GetStatusRequest{})
+}
+
+// StatusFor is Status with a request of the caller's.
+func (p *Pool) StatusFor(ctx context.Context, n *Node, request *harborv1.GetStatusRequest) (*harborv1.GetStatusResponse, error) {
+	m, err := n.Service().GetStatus(ctx, request)
 	if err == nil && (m.Network != p.Domain.Network.String() || chain.LedgerID(m.LedgerId) != p.Domain.Ledger) {
 		return nil, ErrOtherLedger
 	}

@@ -114,7 +114,7 @@ func prove[Value any](ctx context.Context, l *Ledger, query app.AnyQuery, reques
 
 // askProof returns a node's answer to a query, and the verified header, not below floor, under which its proof must hold.
 func (l *Ledger) askProof(ctx context.Context, n *nodes.Node, query app.AnyQuery, request []byte, floor uint64) (*Header, *harborv1.QueryResponse, error) {
-	message := &harborv1.QueryRequest{Name: query.Name(), RequestJson: string(request), MinHeight: floor, Prove: true, CountsTurns: true}
+	message := &harborv1.QueryRequest{Name: query.Name(), RequestJson: string(request), MinHeight: floor, Prove: true, CountsTurns: true, TakesUndone: l.takesUndone}
 	header := l.LastSeen()
 	if header != nil {
 		message.KnownHeight = header.Header.Height

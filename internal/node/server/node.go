@@ -4,6 +4,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"harbor/chain"
@@ -26,6 +27,9 @@ type Status struct {
 	Closings []chain.Closing
 }
 
+// ErrUndone means that the node's state is that of a block which a vote or a takeover has given up.
+var ErrUndone = errors.New("was undone")
+
 // A Node is what the API needs of a running ledger. Its methods are called from many goroutines.
 type Node interface {
 	Genesis() *chain.Genesis
@@ -37,7 +41,7 @@ type Node interface {
 	// AwaitCurrent reports whether the state is recent enough for a call that began now. If the node's proof of that
 	// has run out, it waits for its peers' word.
 	AwaitCurrent() bool
-	// Pin returns the newest state, which the caller releases, or engine.ErrCatchingUp.
+	// Pin returns the newest state, which the caller releases, or engine.ErrCatchingUp or ErrUndone.
 	Pin() (*ledger.Head, *state.Version, error)
 	// PinLast is Pin whether or not the node is current. The state is certified, but may be old.
 	PinLast() (*ledger.Head, *state.Version)

@@ -41,7 +41,7 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 	}
 	response := new(harborv1.QueryResponse)
 	// Before the first block there is no header to prove anything under.
-	return response, s.withState(ctx, max(request.MinHeight, 1), slots, func(head *ledger.Head, version *state.Version) error {
+	return response, s.withStateEvenIfUndone(ctx, request.TakesUndone, max(request.MinHeight, 1), slots, func(head *ledger.Head, version *state.Version) error {
 		if s.node.Rules().After(head).Application != application {
 			return refuse(connect.CodeUnavailable, "the ledger's application was upgraded while the query waited; ask again")
 		}

@@ -128,12 +128,16 @@ func (s *service) awaitHeightFor(ctx context.Context, height uint64, wait time.D
 
 // withState runs read on the newest state, which is not below minHeight.
 func (s *service) withState(ctx context.Context, minHeight uint64, slots workers, read func(*ledger.Head, *state.Version) error) error {
+	return s.withStateEvenIfUndone(ctx, false, minHeight, slots, read)
+}
+
+func (s *service) withStateEvenIfUndone(ctx context.Context, takesUndone bool, minHeight uint64, slots workers, read func(*ledger.Head, *state.Version) error) error {
 	s.awaitHeightFor(ctx, minHeight, behindWait)
 	wasCurrent := s.node.AwaitCurrent()
 	return slots.read(ctx, func() error {
 		head, version, err := s.node.Pin()
 		// Over a slow link, the proof may have run out again by the time that it is whole.
-		if wasCurrent && errors.Is(err, engine.ErrCatchingUp) {
+		if wasCurrent && errors.Is(err, engine.ErrCatchingUp) || takesUndone && errors.Is(err, ErrUndone) {
 			head, version = s.node.PinLast()
 		} else if err != nil {
 			return connect.NewError(connect.CodeUnavailable, err)

@@ -11,15 +11,15 @@ import (
 	"harbor/internal/ledger"
 )
 
-func (s *service) GetStatus(context.Context, *harborv1.GetStatusRequest) (*harborv1.GetStatusResponse, error) {
-	genesis, status := s.node.Genesis(), s.node.Status()
+func (s *service) GetStatus(_ context.Context, request *harborv1.GetStatusRequest) (*harborv1.GetStatusResponse, error) {
+	genesis, status, logHeight := s.node.Genesis(), s.node.Status(), s.node.Blocks().Last()
 	head, updates := s.headAndUpdates()
 	response := &harborv1.GetStatusResponse{
 		Network: genesis.Network.String(), LedgerId: uint32(genesis.Ledger), Name: genesis.Name, Slot: uint32(genesis.Slot),
 		State: stateOf(head, status.Status, chain.TimeOf(time.Now())), Height: head.Height, TimeMs: uint64(head.Time),
 		Terms: api.Terms(head.Terms), Settings: api.Settings(&head.Settings),
 		ProviderHeight: head.NextProviderHeight, MaturedThrough: head.MaturedThrough, Updates: updates,
-		FirstHeight: s.node.Blocks().First(), Rules: head.Rules,
+		FirstHeight: s.node.Blocks().First(), LogHeight: logHeight, Rules: head.Rules,
 		StateBytes: head.Room.Size, StateLimitBytes: head.Room.Limit(), StatePrice: head.StateTerms.Price,
 		Node: &harborv1.NodeStatus{
 			Round: status.Round, NetworkHeight: status.NetworkHeight, CaughtUp: status.CaughtUp,
@@ -30,6 +30,8 @@ func (s *service) GetStatus(context.Context, *harborv1.GetStatusRequest) (*harbo
 	}
 	if genesis.Ledger != chain.ProviderID {
 		response.LeaseEndMs = uint64(head.LeaseEnd)
+	} else if request.ConsumerId != 0 {
+		response.ReadHeight = s.readHeight(chain.LedgerID(request.ConsumerId))
 	}
 	for _, closing := range status.Closings {
 		response.Node.Closings = append(response.Node.Closings, &harborv1.Closing{Key: closing.Key.String(), Signature: closing.Signature[:]})
@@ -57,6 +59,22 @@ func (s *service) headAndUpdates() (*ledger.Head, uint64) {
 		updates = inbox.Log.Length
 	})
 	return pinned, updates
+}
+
+// readHeight needs no current state, since it is asked while the provider waits.
+func (s *service) readHeight(consumer chain.LedgerID) (height *uint64) {
+	head, version := s.node.PinLast()
+	defer version.Release()
+	failed := readState(version, func() error {
+		if inbox, reads := s.node.Rules().Role.Inbox(s.roleView(head, version), consumer); reads {
+			height = &inbox.Height
+		}
+		return nil
+	})
+	if failed != nil {
+		return nil
+	}
+	return height
 }
 
 func stateOf(head *ledger.Head, status engine.Status, now chain.Time) string {

@@ -22,6 +22,8 @@ import (
 type Conduct struct {
 	// Lagging takes no new block, and CatchingUp admits to being behind.
 	Lagging, CatchingUp bool
+	// Replaying puts new blocks in its log, and runs none. Undone knows that its newest block was given up.
+	Replaying, Undone bool
 	// Swallowing accepts transactions, calls them pending, and brings them to no leader. Stranded admits to that.
 	Swallowing, Stranded bool
 	// Old answers GetStanding as a node of release 0.3.0 does, and NoQuorum as one whose peers are silent.
@@ -92,6 +94,9 @@ func (n *Node) follow() {
 	for _, block := range n.ledger.Blocks[n.blocks.Last():] {
 		n.store(block)
 	}
+	if n.conduct.Replaying {
+		return
+	}
 	n.head = n.ledger.Head()
 	for id, tx := range n.pool {
 		if id.Expiry() < n.head.Time || n.abandons(tx) {
@@ -157,6 +162,9 @@ func (n *Node) PinLast() (*ledger.Head, *state.Version) {
 func (n *Node) Pin() (*ledger.Head, *state.Version, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.conduct.Undone {
+		return nil, nil, server.ErrUndone
+	}
 	if n.conduct.CatchingUp {
 		return nil, nil, engine.ErrCatchingUp
 	}
