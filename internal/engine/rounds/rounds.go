@@ -76,9 +76,10 @@ func (p *Planner) OpenHeight(parent *ledger.Head, commit *chain.Certificate, now
 	h.Awaited, leeway = p.Attendance.Plan(parent, h.BegunAt)
 	clock := p.AgreedTime()
 	wait, place := pace.Due(parent, p.Slot, clock, h.FullCommit != nil && h.FullCommit.Round > 0)
-	// After a stamp from the future, that would slide on with each quick block, past what the voters allow the turn.
+	// After a stamp from the future, that would slide on with each quick block, past the two patiences that voters allow
+	// the turn. Half of one is left for following the agreed clock.
 	if h.OnGrid != 0 {
-		wait = min(wait, max(h.OnGrid-now, 0))
+		wait = min(wait, max(h.OnGrid+p.Pace.Patience()/2-now, 0))
 	}
 	// Entry nodes learn only now what the parent lacks, and must send that across the world.
 	if commit != nil && commit.Round > 0 {
