@@ -10,4 +10,7 @@
 
 **Test.** `TestNoProofGoesToACallerThatMayLackTheRules` failed without the fix. The tester's script now ends at that refusal, and its control still gets an answer.
 
-**Cost.** Each such query of an old client runs twice. Queries that every ledger has are not compared, since their answers gain fields, so an old `account show` may list a session that version 6 has ended.
+**Cost.** Each such query of an old client runs twice. The provider's own queries are not compared.
+
+**At first** the queries that every ledger has were left out, since their answers gain fields. A tester (a model) then had an old `account show` list a session that version 6 had ended. They are now compared by the fields that the old answer has,
+which `TestAnOldCallerGetsAProofOfAnAccountsKeysUnlessItWouldListASessionThatHasEnded` covers.

@@ -1,8 +1,11 @@
 package server
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
+	"maps"
 	"strings"
 	"time"
 
@@ -68,7 +71,7 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 		if err := s.answer(application, query, request, reader, moment, response); err != nil {
 			return err
 		}
-		if isConsumersOwn {
+		if isConsumersOwn && head.Module == (chain.Hash{}) || app.IsCommon(query) {
 			if err := s.checkReadsAlike(application, query, request, head, version, response); err != nil {
 				return err
 			}
@@ -88,14 +91,27 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 // release 0.5.0 runs its query as under version 5 of the rules, and may count quick blocks in the height.
 func (s *service) checkReadsAlike(application *app.Application, query app.AnyQuery, request *harborv1.QueryRequest, head *ledger.Head, reader app.Reader, right *harborv1.QueryResponse) error {
 	moment, misread := head.Moment(), new(harborv1.QueryResponse)
-	if !request.Prove || request.CountsTurns || moment.Height == head.Height && head.Rules < chain.GuardedRules || head.Module != (chain.Hash{}) {
+	if !request.Prove || request.CountsTurns || moment.Height == head.Height && head.Rules < chain.GuardedRules {
 		return nil
 	}
 	moment.Height, moment.Rules = head.Height, min(head.Rules, chain.ProvenRules)
-	if err := s.answer(application, query, request, reader, moment, misread); err != nil || misread.AnswerJson == right.AnswerJson && misread.Failure == right.Failure {
+	if err := s.answer(application, query, request, reader, moment, misread); err != nil {
 		return err
 	}
+	if misread.Failure == right.Failure && (misread.AnswerJson == right.AnswerJson || app.IsCommon(query) && onlyGainsFields(misread.AnswerJson, right.AnswerJson)) {
+		return nil
+	}
 	return refuse(connect.CodeFailedPrecondition, "query %q depends on version 6 of the rules, or on the height, which leaves out quick blocks; build your program with Harbor 0.5.0 or later, or set counts_turns", query.Name())
+}
+
+// onlyGainsFields reports whether two answers are objects, and the second has every field of the first.
+func onlyGainsFields(older, newer string) bool {
+	var before, after map[string]json.RawMessage
+	if errors.Join(json.Unmarshal([]byte(older), &before), json.Unmarshal([]byte(newer), &after)) != nil {
+		return false
+	}
+	maps.DeleteFunc(before, func(field string, value json.RawMessage) bool { return bytes.Equal(value, after[field]) })
+	return len(before) == 0
 }
 
 // workersOf returns a query's share of the applicationWorkers.

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -105,4 +106,26 @@ func TestNoProofGoesToACallerThatMayLackTheRules(t *testing.T) {
 	answer, err := client.Query(t.Context(), s.verified("quill"), guarded, struct{}{})
 	require.NoError(t, err)
 	require.True(t, answer.Value)
+}
+
+func TestAnOldCallerGetsAProofOfAnAccountsKeysUnlessItWouldListASessionThatHasEnded(t *testing.T) {
+	network := servertest.NewOf(t, ledgertest.Config{Start: chain.TimeOf(time.Now()), Consumers: []string{"quill"}, Rules: chain.ProvenRules})
+	network.Step()
+	network.Edit(func(n *ledgertest.Network) {
+		quill := n.Consumer("quill")
+		session := app.Session{Key: ledgertest.Address("carol"), Until: n.Now.Add(chain.Hour), Operations: []string{"pay"}}
+		quill.Send("bob", app.Grant.With(session))
+		quill.Send("alice", app.SetKeys.With(ledgertest.Keychain(2, "alice", "carol")), app.Grant.With(session))
+		n.Step()
+		quill.MoveTo = chain.GuardedRules
+	})
+	network.Step()
+	s := serveNode(t, network, network.NewNode("quill", 1))
+	ask := func(name string) error {
+		request := fmt.Sprintf(`{"account": %q}`, ledgertest.Address(name))
+		_, err := s.Query(t.Context(), &v1.QueryRequest{Name: app.AccountKeys.Name(), RequestJson: request, Prove: true})
+		return err
+	}
+	require.NoError(t, ask("bob"))
+	require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(ask("alice")))
 }
