@@ -11,7 +11,7 @@
 | Wait | Now |
 | --- | --- |
 | A connection | One try stays open for 30 s, and the quick ones go on beside it |
-| A handshake | It ends when 10 s have brought nothing from a peer whose machine has all that it was sent, or after a minute |
+| A handshake | It ends when 10 s, and the time that its path needs, have brought [nothing from the peer or its machine](bug-cut-handshake-hangs.md), or after a minute |
 | A ping, and a cut | Two round trips more, by the kernel's estimate or the pings' |
 | A round | Up to three times the patience, which [follows late answers](lateness-makes-no-traffic.md) |
 

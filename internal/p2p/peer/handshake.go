@@ -48,17 +48,18 @@ func (m *Mesh) handshake(ctx context.Context, conn *net.TCPConn, config *tls.Con
 	return l.id, nil
 }
 
-// mostSpans bounds how often a handshake is given its time again.
+// mostSpans bounds a handshake that keeps moving.
 const mostSpans = 6
 
-// awaitStandstill returns once a span has brought nothing from a peer whose machine has all that it was sent. A handshake
-// that is merely slow goes on, since to begin again would add to the queue that it waits in.
+// awaitStandstill returns once nothing has come from a peer or its machine for a span, or for as long as the path needs.
+// A handshake that is merely slow goes on, since to begin again would add to the queue that it waits in. Bytes in
+// flight are no sign of that: they stay so throughout a cut, and TCP repeats them ever more seldom.
 func awaitStandstill(ctx context.Context, s *socket, span time.Duration) {
-	for range mostSpans {
-		pause(ctx, span, nil)
-		if ctx.Err() != nil || !s.hasGreeted.Swap(false) && !isInFlight(s.raw) {
-			return
-		}
+	ctx, cancel := context.WithTimeout(ctx, mostSpans*span)
+	defer cancel()
+	for left := span; left > 0 && ctx.Err() == nil; {
+		pause(ctx, left, nil)
+		left = max(span, lagOf(s.raw)) - min(time.Since(*s.greetedAt.Load()), sinceAcknowledged(s.raw))
 	}
 }
 

@@ -32,8 +32,8 @@ type socket struct {
 	raw      syscall.RawConn
 	counters *counters
 	isOpen   bool
-	// hasGreeted is set by each read of the handshake.
-	hasGreeted atomic.Bool
+	// greetedAt is when the connection was made, and then when the handshake last read from it.
+	greetedAt atomic.Pointer[time.Time]
 	// onRead hears of each read of an open socket, and may wait.
 	onRead func(count int)
 
@@ -68,7 +68,13 @@ func newSocket(conn *net.TCPConn, counters *counters) (*socket, error) {
 	}
 	s := &socket{TCPConn: conn, raw: raw, counters: counters}
 	s.tryRead, s.tryFlush = s.readFrom, s.flushTo
+	s.noteGreeting()
 	return s, nil
+}
+
+func (s *socket) noteGreeting() {
+	now := time.Now()
+	s.greetedAt.Store(&now)
 }
 
 // open ends the handshake. It is called before any other goroutine reads or writes.
@@ -81,7 +87,7 @@ func (s *socket) interrupt() {
 
 func (s *socket) Read(into []byte) (int, error) {
 	if !s.isOpen {
-		defer s.hasGreeted.Store(true)
+		defer s.noteGreeting()
 		return s.TCPConn.Read(into)
 	}
 	s.reading.into = into

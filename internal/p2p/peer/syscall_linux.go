@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"math"
 	"syscall"
 	"time"
 	"unsafe"
@@ -17,10 +18,12 @@ func isUnacknowledged(raw syscall.RawConn, span time.Duration) bool {
 	return info != nil && (info.Retransmits > 0 || info.Probes > 0) && int64(info.Last_ack_recv) >= span.Milliseconds()
 }
 
-// isInFlight reports whether anything that was sent has yet to be acknowledged.
-func isInFlight(raw syscall.RawConn) bool {
-	info := tcpInfo(raw)
-	return info != nil && info.Unacked > 0
+// sinceAcknowledged is how long ago the peer's machine last acknowledged anything.
+func sinceAcknowledged(raw syscall.RawConn) time.Duration {
+	if info := tcpInfo(raw); info != nil {
+		return time.Duration(info.Last_ack_recv) * time.Millisecond
+	}
+	return math.MaxInt64
 }
 
 // lagOf is how long the path may take over a round trip, with its queues as they have lately been. The peer's process has no part in it.

@@ -1,14 +1,48 @@
 package peer
 
 import (
+	"net"
 	"net/netip"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
+
+// deafen makes a socket lose every packet, as behind a cut.
+func deafen(t *testing.T, raw syscall.RawConn) {
+	dropAll := []unix.SockFilter{{Code: syscall.BPF_RET | syscall.BPF_K}}
+	require.NoError(t, raw.Control(func(fd uintptr) {
+		require.NoError(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll[0]}))
+	}))
+}
+
+func TestAHandshakeThatACutCatchesIsGivenOneSpan(t *testing.T) {
+	listener, err := net.Listen("tcp", anyPort)
+	require.NoError(t, err)
+	defer func() { _ = listener.Close() }()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer func() { _ = conn.Close() }()
+	s, err := newSocket(conn.(*net.TCPConn), &counters{})
+	require.NoError(t, err)
+	deafen(t, s.raw)
+	_, err = s.Write([]byte("never acknowledged"))
+	require.NoError(t, err)
+
+	const span = 200 * time.Millisecond
+	await(t, "the cut has lasted", func() bool { return isUnacknowledged(s.raw, max(span, lagOf(s.raw))) })
+	// The bubble's clock counts the wait, however busy the machine is.
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		s.noteGreeting()
+		awaitStandstill(t.Context(), s, span)
+		require.Equal(t, min(max(span, lagOf(s.raw)), mostSpans*span), time.Since(began))
+	})
+}
 
 func TestTCPTriesACutLinkOnceASecond(t *testing.T) {
 	n, other := newNode(t), newNode(t)
@@ -36,10 +70,7 @@ func TestAPeerThatOnlyDoesNotReadIsNotCutOffAndOneThatHearsNothingIs(t *testing.
 	n.Send(paused.ID(), []byte("the last that it reads"))
 	n.SendBulk(paused.ID(), randomBytes(testMaxMessage))
 
-	dropAll := []unix.SockFilter{{Code: syscall.BPF_RET | syscall.BPF_K}}
-	require.NoError(t, deaf.link(n.ID()).socket.raw.Control(func(fd uintptr) {
-		require.NoError(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll[0]}))
-	}))
+	deafen(t, deaf.link(n.ID()).socket.raw)
 	n.Send(deaf.ID(), []byte("lost"))
 	await(t, "the cut shows", func() bool { return isUnacknowledged(n.link(deaf.ID()).socket.raw, 10*span) })
 	require.Positive(t, n.Queued(paused.ID()))

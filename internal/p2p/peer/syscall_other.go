@@ -3,6 +3,7 @@
 package peer
 
 import (
+	"math"
 	"syscall"
 	"time"
 )
@@ -11,7 +12,7 @@ func isUnacknowledged(syscall.RawConn, time.Duration) bool { return false }
 
 func (*unanswered) isStalled(syscall.RawConn) bool { return false }
 
-func isInFlight(syscall.RawConn) bool { return false }
+func sinceAcknowledged(syscall.RawConn) time.Duration { return math.MaxInt64 }
 
 func lagOf(syscall.RawConn) time.Duration { return 0 }
 
