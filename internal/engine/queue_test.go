@@ -72,3 +72,28 @@ func TestValidatorsBehindOneLinkRegainTheirPaceAfterItHasStoodStill(t *testing.T
 		})
 	}
 }
+
+func TestPastCutsDoNotLengthenTheWaitForAFrozenLeader(t *testing.T) {
+	t.Parallel()
+	for _, calm := range []time.Duration{3 * time.Second, 15 * time.Second, 45 * time.Second} {
+		s := &sharedLink{cluster: newCluster(t, 4)}
+		for range 2 {
+			s.rate = 1 << 30
+			s.carry(calm)
+			s.rate = 0
+			s.carry(5 * time.Second)
+		}
+		s.rate = 1 << 30
+		for blocks := uint64(0); blocks < 3; {
+			require.Less(t, s.now, 3*time.Minute)
+			blocks += s.carry(100 * time.Millisecond)
+		}
+		s.loses = func(l letter, _ *wire.Message) bool { return l.from == 3 || l.to == 3 }
+		s.letters = append(s.letters, s.queue...)
+		for range 8 {
+			height, since := s.members[0].Head().Height, s.now
+			s.until(func() bool { return s.members[0].Head().Height > height })
+			require.Less(t, s.now-since, 2*time.Second, "after a calm of %v", calm)
+		}
+	}
+}
