@@ -29,7 +29,7 @@ func limitAfterBareTrial(t *testing.T, delay func(own, all int) time.Duration) f
 	}
 	set, err := chain.NewSet(members)
 	require.NoError(t, err)
-	u := uplink{peers: peerset.New(farNetwork{}, 0), limit: mostOffer, padding: mostPadding}
+	u := uplink{peers: peerset.New(farNetwork{}, 0), limit: mostOffer}
 	u.peers.Seat(set, 0)
 	for i, member := range set.Members()[1:] {
 		u.peers.Add(peer.ID{byte(i)}, []chain.PublicKey{member.Key}, 0)
@@ -39,18 +39,21 @@ func limitAfterBareTrial(t *testing.T, delay func(own, all int) time.Duration) f
 		from peer.ID
 		at   time.Duration
 	}
-	var answers []answer
-	sent := 0
-	for _, letter := range u.send(nil, true, 0) {
-		for _, id := range letter.To {
-			sent += len(letter.Message.Probe.Padding)
-			answers = append(answers, answer{id, farTrip + delay(len(letter.Message.Probe.Padding), sent)})
+	// The padding needs three trials to grow to its full size.
+	for trial := 0; trial < 3 && u.proven == 0; trial++ {
+		var answers []answer
+		began, sent := time.Duration(trial)*time.Second, 0
+		for _, letter := range u.send(nil, true, began) {
+			for _, id := range letter.To {
+				sent += len(letter.Message.Probe.Padding)
+				answers = append(answers, answer{id, began + farTrip + delay(len(letter.Message.Probe.Padding), sent)})
+			}
 		}
-	}
-	slices.SortStableFunc(answers, func(a, b answer) int { return cmp.Compare(a.at, b.at) })
-	for _, a := range answers {
-		u.onAnswer(u.peers.ByID(a.from), u.number, a.at)
-		u.conclude(a.at)
+		slices.SortStableFunc(answers, func(a, b answer) int { return cmp.Compare(a.at, b.at) })
+		for _, a := range answers {
+			u.onAnswer(u.peers.ByID(a.from), u.number, a.at)
+			u.conclude(a.at)
+		}
 	}
 	require.Positive(t, u.proven)
 	return u.limit

@@ -98,18 +98,26 @@ func TestQuickBlocksDoNotOutrunAFarOrSlowValidator(t *testing.T) {
 			slow.kill()
 			s.pass(time.Second)
 			slow.start()
-			attend := func(turns int) (attended int) {
-				for range turns {
-					if s.turns(c, 1); c.newest().lastFull().body.Attendance.Has(0) {
-						attended++
+			// One turn in eight, from the restart on. The validator asks for a wait at arrears of 12, and may need two periods of 8 to get it.
+			var attended, settled, arrears int
+			for turn := range 96 {
+				s.turns(c, 1)
+				if arrears++; c.newest().lastFull().body.Attendance.Has(0) {
+					attended, arrears = attended+1, max(arrears-8, 0)
+					if turn >= 24 && turn < 48 {
+						settled++
 					}
 				}
-				return attended
+				require.LessOrEqual(t, arrears, 28, "turn %d", turn)
+				if turn == 47 {
+					require.Equal(t, 4, c.newest().signers.Len())
+				}
 			}
-			settling, settled := attend(24), attend(24)
-			require.Equal(t, 4, c.newest().signers.Len())
-			// One turn in eight. A validator that has done better than that asks for no wait until it has used up its lead.
-			require.GreaterOrEqual(t, settled+min(max(settling-3, 0), 1), 3)
+			require.GreaterOrEqual(t, attended, 10)
+			// One that is both far and slow is now and then just in time. It then asks for no wait until it has used up that lead.
+			if late.roundTrip == 0 || late.flush == 0 {
+				require.GreaterOrEqual(t, settled, 3)
+			}
 		})
 	}
 }
