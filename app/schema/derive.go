@@ -71,7 +71,7 @@ func mayMisread(t reflect.Type, parts Type) bool {
 	case json.Unmarshaler:
 		return true
 	case encoding.TextUnmarshaler:
-		return parts.Kind == Base64
+		return parts.Kind == Base64 || parts.Kind == String
 	}
 	return false
 }

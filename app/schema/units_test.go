@@ -10,7 +10,6 @@ import (
 
 	"harbor/app/schema"
 	"harbor/codec"
-	"harbor/internal/knownbug"
 )
 
 // cents are written as whole dollars.
@@ -66,7 +65,9 @@ func TestAStringMeansTheSameWithItsTypesCodeAndWithout(t *testing.T) {
 	text, value := []byte(`{"Of":"usd"}`), order{}
 	require.NoError(t, json.Unmarshal(text, &value))
 	body, err := schema.OfArguments[order]().Encode(text)
-	knownbug.Expect(t, "custom-string-signs-two-ways", func(t require.TestingT) {
-		require.True(t, err != nil || bytes.Equal(body, codec.Encode(&value)))
-	})
+	require.True(t, err != nil || bytes.Equal(body, codec.Encode(&value)))
+
+	body, err = schema.OfArguments[order]().Encode([]byte(`{"Of":{"encoded":"USD"}}`))
+	require.NoError(t, err)
+	require.Equal(t, codec.Encode(&value), body)
 }
