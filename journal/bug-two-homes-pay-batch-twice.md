@@ -21,8 +21,8 @@ Such an id can be foreseen, so its receipt no longer serves the client as proof 
 | Wait two minutes before each batch | It does nothing for two homes that start together |
 | A mark in the ledger's state | Exact, but it needs new rules, and state that somebody pays for and deletes |
 
-**What remains.** The two runs must sign the same bytes. They do not if they have different files, a different `--max-fee` or `--payer`, or an `--expires-in` other than a minute, or if the ledger's prices change between their starts.
-Release 0.4.0 signs at random. In those cases only saved payments are seen, as before.
+**Still open.** The two runs must sign the same bytes. They do not if they have different files, a different `--max-fee` or `--payer`, or an `--expires-in` other than a minute, or if the ledger's prices change between their starts.
+Release 0.4.0 signs at random. In those cases only saved payments are seen, as before. `TestTwoHomesThatAllowDifferentFeesPayEachRowOnce` is expected to fail, and a mark in the state would mend it.
 
 **Test.** `window_test.go` in `payouts`, and `TestTwoHomesThatPayOneBatchAtOncePayItOnce` with the real program.
 

@@ -12,6 +12,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/host/home"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
 )
@@ -100,4 +101,25 @@ func TestTwoHomesPayEachRowOnce(t *testing.T) {
 	held, err := client.Query(t.Context(), quill, app.Balance, app.BalanceRequest{Account: bob})
 	require.NoError(t, err)
 	require.EqualValues(t, ledgertest.Funds+5, held.Value)
+}
+
+func TestTwoHomesThatAllowDifferentFeesPayEachRowOnce(t *testing.T) {
+	n, quill := quillInAWindow(t)
+	var signed []*chain.Tx
+	for maxFee := range uint64(2) {
+		b, _ := searchedBatch(t, toBob(n.Checkpoint().Network, 1), quill)
+		guard, pay := b.UseWindows()(b.Payments[0]), payments.Pay.With(payments.Payment{To: bob, Amount: 1})
+		tx, err := client.Sign(quill.Domain(), alice, client.Draft{Operations: []chain.Operation{pay}, MaxFee: maxFee, Expiry: guard.Expiry, Salt: &guard.Salt})
+		require.NoError(t, err)
+		signed = append(signed, tx)
+	}
+	var held uint64
+	n.Edit(func(n *ledgertest.Network) {
+		n.Consumer("quill").Pool(signed[0])
+		n.Consumer("quill").Pool(signed[1])
+		n.Step()
+		held = n.Consumer("quill").Balance("bob")
+	})
+	require.Greater(t, held, uint64(ledgertest.Funds))
+	knownbug.Expect(t, "two-homes-pay-batch-twice", func(t require.TestingT) { require.EqualValues(t, ledgertest.Funds+1, held) })
 }
