@@ -61,7 +61,8 @@ func (v *View) Outgoing(after uint64) (chain.Transfer, bool) {
 	}
 	t, found := outgoing.Get(v.bank(), after)
 	if !found && WithheldSince(v) != 0 {
-		return withheld.Get(v.bank(), after)
+		w, isWithheld := WithheldAfter(v, after)
+		return w.Transfer, isWithheld
 	}
 	return t, found
 }
@@ -75,7 +76,8 @@ func (c *Context) changePort(change func(bank *Context, port *Port)) {
 func (c *Context) post(t *chain.Transfer) {
 	c.changePort(func(bank *Context, port *Port) {
 		if WithheldSince(&c.View) != 0 {
-			withheld.Set(bank, port.Sent, *t)
+			prior, _ := withheld.Get(bank, port.Sent-1)
+			withheld.Set(bank, port.Sent, Withheld{*t, c.Time, prior.At})
 		} else {
 			outgoing.Set(bank, port.Sent, *t)
 		}
@@ -200,8 +202,8 @@ type Trace struct {
 	Newest uint64 `json:"newest"`
 	// Refusal is set on the origin once the transfer is back, and on the destination while it sends it back.
 	Refusal string `json:"refusal,omitempty"`
-	// Withheld is set on the origin while it keeps the transfer from the provider, which may have taken another with its number.
-	Withheld bool `json:"withheld,omitempty"`
+	// WithheldMs is the transfer's time, on an origin that does not know yet whether the provider took another with its number.
+	WithheldMs uint64 `json:"withheld_ms,omitempty"`
 }
 
 // TraceTransfer is a query that every ledger answers.
@@ -209,6 +211,9 @@ var TraceTransfer = NewQuery("harbor-transfer", func(v *View, id TransferID) (Tr
 	trace := Trace{Port: v.Port()}
 	trace.Newest, _ = newestFrom.Get(v.bank(), id.Origin)
 	trace.Refusal, _ = refusals.Get(v.bank(), id)
-	trace.Withheld = id.Origin == trace.Currency && WithheldSince(v) != 0 && withheld.Has(v.bank(), id.Number-1)
+	if id.Origin == trace.Currency && WithheldSince(v) != 0 {
+		w, _ := WithheldAfter(v, id.Number-1)
+		trace.WithheldMs = uint64(w.At)
+	}
 	return trace, nil
 })

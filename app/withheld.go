@@ -4,21 +4,49 @@ import "harbor/chain"
 
 // Operators may give up blocks whose transfers the provider has already taken. The ledger then gives their numbers to
 // new transfers, which the provider would pass over. No block shows that this has happened, but one that replaces another always
-// follows a stall. So from version 6 of the rules, what a ledger sends after a stall stays where the provider
-// cannot read it, until the provider has said how many it took. Those whose numbers are used go back to their senders.
+// follows a stall. So from version 6 of the rules, what a ledger sends after a stall is withheld: kept apart, with its time.
+// The provider notes the time of the block from which it last took any. A transfer that it has counted, but which is
+// younger than that, has a used number. It goes back to its sender, and until then the provider takes none behind it.
 
 // ErrNumberUsed is why such a transfer is returned.
 var ErrNumberUsed = NewFailure("transfer_number_used")
 
+// A Withheld is a transfer that was sent after a stall. It is for programs that run applications, as is all of this file.
+type Withheld struct {
+	Transfer chain.Transfer
+	// At is the time of its block. Prior is that of the transfer before it, if that one was withheld too.
+	At, Prior chain.Time
+}
+
+// An Intake is what a reader has taken from a ledger.
+type Intake struct {
+	Count uint64
+	// From is the time of the block from which it took the last. A proof may leave that out, and then it is nil.
+	From *chain.Time
+}
+
+// Covers reports whether the reader had a transfer before it when it last took any. If it has counted that number, it has taken this very one.
+func (in Intake) Covers(w *Withheld) bool { return in.From != nil && w.At <= *in.From }
+
 var (
-	// withheldSince has the time of the block after the stall, until the release.
+	// withheldSince has the time of the block after the latest stall, until the release.
 	withheldSince = NewMap[struct{}, chain.Time]("withheld-since")
 	// withheld continues outgoing.
-	withheld = NewMap[uint64, chain.Transfer]("withheld")
+	withheld = NewMap[uint64, Withheld]("withheld")
+	// takenFrom is a consumer's own Intake.From.
+	takenFrom = NewMap[struct{}, chain.Time]("taken-from")
 )
 
-// WithheldSince returns since when a consumer has kept its new transfers from the provider, or 0 if it does not.
-// It is for programs that run applications, as is Offered.
+// TakenFrom returns the time of the provider's block from which a consumer last took a transfer.
+func TakenFrom(v *View) chain.Time {
+	at, _ := takenFrom.Get(v.bank(), struct{}{})
+	return at
+}
+
+// NoteTakenFrom sets that time.
+func (r *Run) NoteTakenFrom(c *Context, at chain.Time) { takenFrom.Set(c.bank(), struct{}{}, at) }
+
+// WithheldSince returns since when a consumer has withheld its new transfers, or 0 if it does not.
 func WithheldSince(v *View) chain.Time {
 	if v.Rules < chain.GuardedRules || v.Ledger == chain.ProviderID {
 		return 0
@@ -30,22 +58,26 @@ func WithheldSince(v *View) chain.Time {
 // Offered is View.Outgoing without the transfers that are withheld.
 func Offered(v *View, after uint64) (chain.Transfer, bool) { return outgoing.Get(v.bank(), after) }
 
-// Withhold keeps a consumer's transfers from the provider, from now until Release.
-func (r *Run) Withhold(c *Context) {
-	if WithheldSince(&c.View) == 0 {
-		withheldSince.Set(c.bank(), struct{}{}, c.Time)
-	}
-}
+// WithheldAfter is View.Outgoing for those that are.
+func WithheldAfter(v *View, after uint64) (Withheld, bool) { return withheld.Get(v.bank(), after) }
 
-// Reclaim takes back the oldest transfer that is withheld, if the provider has taken another under its number.
-// React is as for Receive.
-func (r *Run) Reclaim(c *Context, taken uint64, react func(chain.Transfer, int64) error) (found bool) {
+// Withhold keeps a consumer's new transfers apart, from now until Release.
+func (r *Run) Withhold(c *Context) { withheldSince.Set(c.bank(), struct{}{}, c.Time) }
+
+// Settle ends the oldest transfer that is withheld, if the provider has counted its number. It confirms one that the
+// provider has taken, and takes back one whose number is used. React is as for Receive.
+func (r *Run) Settle(c *Context, taken Intake, react func(chain.Transfer, int64) error) (found bool) {
 	bank, position := c.bank(), c.Port().Confirmed
-	t, found := withheld.Get(bank, position)
-	if !found || position >= taken {
+	w, found := withheld.Get(bank, position)
+	if !found || position >= taken.Count || taken.From == nil {
 		return false
 	}
-	withheld.Delete(bank, position)
+	t := w.Transfer
+	if withheld.Delete(bank, position); taken.Covers(&w) {
+		outgoing.Set(bank, position, t)
+		r.Confirm(c, position+1)
+		return true
+	}
 	c.changePort(func(_ *Context, port *Port) { port.Confirmed++ })
 	if t.Refusal != "" {
 		// It is another ledger's, on its way back, and has that one's number.
@@ -60,19 +92,19 @@ func (r *Run) Reclaim(c *Context, taken uint64, react func(chain.Transfer, int64
 	return true
 }
 
-// Release offers the provider all that is withheld, unless some of it has a number that the provider has taken.
+// Release ends the withholding, unless some transfer is yet to be settled.
 func (r *Run) Release(c *Context, taken uint64) {
 	bank, port := c.bank(), c.Port()
 	if last := min(taken, port.Sent); last > 0 && withheld.Has(bank, last-1) {
 		return
 	}
 	for position := port.Sent; position > port.Confirmed; position-- {
-		t, found := withheld.Get(bank, position-1)
+		w, found := withheld.Get(bank, position-1)
 		if !found {
 			break
 		}
 		withheld.Delete(bank, position-1)
-		outgoing.Set(bank, position-1, t)
+		outgoing.Set(bank, position-1, w.Transfer)
 	}
 	if withheldSince.Delete(bank, struct{}{}); taken > port.Sent {
 		r.SkipTransfers(c, taken, 0)

@@ -159,6 +159,8 @@ func describeRefusal(code string) string {
 		return "the sending ledger does not hold that much by the provider's books; tell its builder"
 	case app.FailureCode(transfer.ErrFirstRules):
 		return "the destination is on the first version of Harbor's rules, which has no transfers; try again once its validators have upgraded"
+	case app.FailureCode(app.ErrNumberUsed):
+		return "the sending ledger's operators gave up a block that held another transfer with its number; send it again"
 	case app.FailureCode(app.ErrCannotFreeze):
 		return "the destination is on a version of Harbor's rules that has no freezes, until its validators upgrade"
 	case app.FailureCode(app.ErrStateFull):

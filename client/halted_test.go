@@ -50,4 +50,12 @@ func TestALedgerThatHaltsForWantOfTheProviderAnswersUntilItCouldHaveBeenRetired(
 	require.NotZero(t, answer.Value)
 	_, err = quill.QueryUnverified(t.Context(), "supply", []byte("{}"))
 	require.NoError(t, err)
+
+	profile := w.profile()
+	profile.Ledgers = map[string]client.Known{"quill": {ID: 1, Slot: 1}}
+	quill, err = w.connect(profile, client.Options{}).Ledger(t.Context(), "quill")
+	require.NoError(t, err)
+	answer, err = client.Query(t.Context(), quill, app.Balance, app.BalanceRequest{Account: alice.Address()})
+	require.NoError(t, err, "nor can its name have passed")
+	require.NotZero(t, answer.Value)
 }

@@ -15,28 +15,45 @@ func (l *Ledger) holderAt(ctx context.Context, t chain.Time) (*Ledger, error) {
 		return l, nil
 	}
 	currency, err := l.currency(ctx)
+	if err != nil || l.domain.Ledger <= currency {
+		return l, err
+	}
+	if hadBegun, err := l.hadBegun(ctx, t); hadBegun || err != nil {
+		return l, err
+	}
 	holder := l
 	// Ids fall along the way, down to the currency's.
-	for err == nil && l.domain.Ledger > currency {
-		var lineage Lineage
-		var genesis *chain.Genesis
-		if t != 0 {
-			if genesis, err = l.Genesis(ctx); err != nil || genesis.Time <= t {
-				break
-			}
+	for l.domain.Ledger > currency {
+		lineage, err := l.Lineage(ctx)
+		if err != nil || lineage.Predecessor == nil {
+			return holder, err
 		}
-		if lineage, err = l.Lineage(ctx); err != nil || lineage.Predecessor == nil {
-			break
-		}
+		successor := l
 		if l = l.client.Open(lineage.Predecessor.Name, lineage.Predecessor.ID, lineage.Predecessor.Slot); l.client.options.Node != "" {
 			// That node serves only the ledger that was asked for.
 			l = l.everywhere()
 		}
-		if l.name == holder.name {
-			holder = l
+		if l.name != holder.name {
+			continue
 		}
+		// Only now are a retired ledger's nodes needed, and they may be gone.
+		for _, later := range []*Ledger{holder, successor} {
+			if hadBegun, err := later.hadBegun(ctx, t); hadBegun || err != nil {
+				return holder, err
+			}
+		}
+		holder = l
 	}
-	return holder, err
+	return holder, nil
+}
+
+// hadBegun reports whether the ledger had been launched by a time. It asks no node about the time 0.
+func (l *Ledger) hadBegun(ctx context.Context, t chain.Time) (bool, error) {
+	if t == 0 {
+		return false, nil
+	}
+	genesis, err := l.Genesis(ctx)
+	return err == nil && genesis.Time <= t, err
 }
 
 // checkCovers is for a statement, which is of one ledger. It fails if a period begins, or ends, while the name meant a predecessor.

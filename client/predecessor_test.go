@@ -38,9 +38,11 @@ func TestANameDoesNotHideItsPredecessorsEvents(t *testing.T) {
 	_, _, err = readEvents(t, quill, client.EventFilter{})
 	require.ErrorContains(t, err, "its successor's start at 0:0@2", "no node of the predecessor is in reach")
 	periods := []client.Period{{}, {Since: start}, {Until: chain.TimeOf(time.Now())}}
-	for _, period := range periods {
+	// The search for a time asks the successor's node for one of the predecessor's blocks.
+	causes := []string{"quill (id 1) has been taken over", "there is no block", "quill (id 1) has been taken over"}
+	for i, period := range periods {
 		deposits, _, err := readEvents(t, quill, client.EventFilter{OneLedger: true, Period: period})
-		require.Error(t, err)
+		require.ErrorContains(t, err, causes[i])
 		require.Empty(t, deposits)
 	}
 	for _, err := range client.Statement(t.Context(), quill, client.StatementRequest{Account: bob, Period: client.Period{Since: start}}) {
@@ -89,4 +91,29 @@ func TestANameThatHasComeBackToItsLineStartsAtItsFirstLedger(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, deposits, 3)
 	}
+}
+
+func TestAPeriodNeedsNoNodeOfAPredecessorThatNeverHadTheName(t *testing.T) {
+	t.Parallel()
+	start := chain.TimeOf(time.Now().Add(-time.Hour))
+	w := serveWorld(t, servertest.NewOf(t, ledgertest.Config{Start: start, Consumers: []string{"quill"}}))
+	w.Edit(func(n *ledgertest.Network) {
+		heir := n.Consumer("quill")
+		for _, name := range []string{"second", "third"} {
+			n.Pass(provider.Motion{Retire: new(heir.ID())})
+			n.RunUntil(chain.Day, func() bool {
+				return ledgertest.Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: heir.ID()}).State == provider.StateRetired
+			})
+			heir = n.LaunchAs(n.NewSuccessor(name, heir))
+			heir.Send("alice", pay(bob, 2)...)
+			n.Step()
+		}
+	})
+	profile := w.profile()
+	profile.URLs["third"] = []string{w.Serve("third").URL}
+	third, err := w.connect(profile, client.Options{}).Ledger(t.Context(), "third")
+	require.NoError(t, err)
+	deposits, _, err := readEvents(t, third, client.EventFilter{Period: client.Period{Since: start}})
+	require.NoError(t, err)
+	require.Len(t, deposits, 1)
 }

@@ -3,8 +3,16 @@
 Operators can give up a block whose transfers another ledger has taken. The block that replaces it gives the same numbers to [new transfers, which were lost](bug-abandon-loses-later-transfer.md).
 Nothing in a ledger's state shows that a block was replaced. But the replacement is always late, since nodes must first lose their data and operators must act.
 
-So after any block that comes over `block_interval` and 3 s after its parent, a ledger keeps its new transfers in a collection that no reader's proof reaches. Relays bring the reader's counts at once.
-A header from after the stall ends the wait. The reader cannot have taken anything that was withheld, so a count beyond the last offered transfer proves that those numbers are used. After a plain stall there is none, and nothing is returned.
+So after any block that comes over `block_interval` and 3 s after its parent, a ledger keeps its new transfers in a collection of their own, each with its time. Relays bring the reader's counts at once.
+Every reader also records the time of the block from which it last took a transfer. That decides what a withheld transfer is, once the reader has counted its number:
+
+- If the transfer is no younger than that block, the block held it, and the reader took this very one. It is confirmed.
+- If it is younger, the reader took another under its number. A consumer returns it. The provider moves it along its queue.
+
+The provider reads a consumer's withheld transfers too, unless the one before has a used number. So a ledger needs no later block to get them out. A consumer reads only what the provider has released.
+A header from after the latest stall ends the withholding.
+
+The first design went by counts alone, and hid withheld transfers from every reader. It [froze a ledger's last exits](bug-stall-freezes-last-exits.md), and could [pay a transfer twice](bug-abandoned-release-pays-and-returns.md).
 
 | Other option, by reasoning only | Verdict |
 | --- | --- |
@@ -17,4 +25,7 @@ A header from after the stall ends the wait. The reader cannot have taken anythi
 **The threshold** is new and replaces none. A false alarm only delays transfers, so it is low. It assumes that no quorum of operators replaces a block within that time of its parent,
 and that the reader has taken the lost block's packet by then or never does.
 
-**Cost.** After a stall, transfers wait for one more packet from the other side, one or two blocks. That block moves all that was withheld. Each transfer reads one more value.
+It also assumes one forced loss at a time. If the block that sorts out used numbers is itself read and given up, those transfers can be taken for delivered. That is by reasoning, and was not run.
+
+**Cost.** After a stall, the provider's transfers wait for one more packet from the other side, one or two blocks. That block moves all that was withheld. Each transfer reads one more value.
+A block that takes transfers writes one more for each sender, and each proof of transfers holds one more.

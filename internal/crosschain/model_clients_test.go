@@ -63,6 +63,8 @@ func (o *outsider) checkAll() {
 	for _, j := range o.journeys {
 		if j.status == neverLeft {
 			o.track(j)
+		} else if j.status != transfers.InFlight {
+			require.False(o.t, o.isUnconfirmed(j), "the provider never confirms %+v", j)
 		}
 	}
 	for _, e := range o.launched() {
@@ -156,7 +158,12 @@ func (o *outsider) track(j *journey) {
 		}
 		require.NoError(o.t, err)
 		if j.status != transfers.InFlight && o.isUnconfirmed(j) {
-			require.Contains(o.t, []string{transfers.InFlight, transfers.Unknown}, progress.Status, "%+v", j)
+			// Only a successor that has confirmed nothing yet can hide what was final on its predecessor.
+			line, want := ledgertest.Ask(o.network.Provider, transfer.LineQuery, transfer.LineRequest{Ledger: o.heir(j.ender.line).id}), transfers.InFlight
+			if line.Confirmed < line.Succession.Received {
+				want = transfers.Unknown
+			}
+			require.Equal(o.t, want, progress.Status, "%+v", j)
 			return
 		}
 		if j.status != transfers.InFlight {

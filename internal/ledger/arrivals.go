@@ -87,16 +87,21 @@ func (b *Block) FollowsStall() bool {
 	return b.Rules >= chain.GuardedRules && b.Time.Since(b.execution.head.Time) > b.Previous.Settings.BlockInterval+leastStall
 }
 
-// Release ends the withholding of a consumer's transfers, given how many the provider has taken. It first returns those
-// whose numbers are used. If the block has no room for all of them, it must be called again. A role calls it in End.
-func (b *Block) Release(taken uint64) {
+// Settle confirms or returns as many as the block has room for of the withheld transfers whose numbers the provider has
+// counted. If that count is from after the stall, and none of them is left, the withholding ends. A role calls it in End.
+func (b *Block) Settle(taken app.Intake, asOf chain.Time) {
 	x := b.execution
 	refund := func(t chain.Transfer, credited int64) error { return b.welcome(t, nil, credited) }
-	for !x.arrivals.isFull(b.Rules, b.Ledger) && x.run.Reclaim(b.Context, taken, refund) {
+	for !x.arrivals.isFull(b.Rules, b.Ledger) && x.run.Settle(b.Context, taken, refund) {
 		x.arrivals.count++
 	}
-	x.run.Release(b.Context, taken)
+	if asOf > app.WithheldSince(&b.View) {
+		x.run.Release(b.Context, taken.Count)
+	}
 }
+
+// NoteTakenFrom records that a consumer has taken transfers from the provider's block of a time.
+func (b *Block) NoteTakenFrom(at chain.Time) { b.execution.run.NoteTakenFrom(b.Context, at) }
 
 // Confirm forgets the first count transfers that the ledger sent, which the provider has taken.
 func (b *Block) Confirm(count uint64) { b.execution.run.Confirm(b.Context, count) }

@@ -54,8 +54,11 @@ type Block struct {
 	Arriving []chain.Transfer
 	// Freed counts the ledger's own transfers that the block has confirmed.
 	Freed int
-	// Taken is where Deliver leaves the provider's count of those, if that lets End release what is withheld.
-	Taken *uint64
+	// ArrivingFrom is the time of the provider's block that proves them.
+	ArrivingFrom chain.Time
+	// Taken is where Deliver leaves what the provider had taken at TakenAsOf, for End to settle what is withheld.
+	Taken     *app.Intake
+	TakenAsOf chain.Time
 
 	execution *execution
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"harbor/app"
 	"harbor/client/internal/nodes"
 	"harbor/client/internal/verify"
 	"harbor/internal/crosschain/provider"
@@ -81,7 +82,18 @@ func (t *Tracker) NameHolder(ctx context.Context) (*provider.Ledger, error) {
 		return nil, context.Cause(ctx)
 	case !nodes.IsUnserved(err) && !errors.Is(err, nodes.ErrNoURL):
 		return nil, err
+	case errors.Is(own, errStopped) && t.precedesRetirement(ctx):
+		return nil, nil
 	}
 	err = fmt.Errorf("%w; to use it all the same, ask for ledger %d", err, t.ledger.Pool.Domain.Ledger)
 	return nil, needsProvider(t.ledger, "its name has passed to another ledger", own, err)
+}
+
+// precedesRetirement reports whether a ledger has been halted too briefly to have been retired. No name passes before that.
+func (t *Tracker) precedesRetirement(ctx context.Context) bool {
+	if fate, _ := t.known.get(); fate.IsRetired() || t.ledger.HasEnded() {
+		return false
+	}
+	answer, err := verify.Query(ctx, t.ledger, app.Supply, struct{}{})
+	return err == nil && verify.PrecedesRetirement(answer)
 }

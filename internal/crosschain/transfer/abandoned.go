@@ -15,10 +15,12 @@ import (
 // from after the stall has shown them. Package app does that for a consumer, and this file for the provider's queues.
 
 var (
-	// withheldSince has the lines whose counts the provider has not seen since the stall that ended then.
+	// withheldSince has the lines whose counts the provider has not seen since its latest stall, which ended then.
 	withheldSince = app.NewMap[chain.Asset, chain.Time]("withheld-since")
 	// withheld continues their queues.
-	withheld = app.NewMap[queueKey, chain.Transfer]("withheld")
+	withheld = app.NewMap[queueKey, app.Withheld]("withheld")
+	// takenFrom is the time of the block from which the provider last took a line's transfer.
+	takenFrom = app.NewMap[chain.Asset, chain.Time]("taken-from")
 )
 
 // BeginProvider comes first in each of the provider's blocks.
@@ -27,9 +29,7 @@ func BeginProvider(b *ledger.Block) {
 		return
 	}
 	for _, r := range ledgers.Consumers(b) {
-		if line := ledgers.CurrencyOf(b, r.ID); !withheldSince.Has(b, line) {
-			withheldSince.Set(b.Context, line, b.Time)
-		}
+		withheldSince.Set(b.Context, ledgers.CurrencyOf(b, r.ID), b.Time)
 	}
 }
 
@@ -40,14 +40,46 @@ func withholdsFrom(v *app.View, reader chain.LedgerID) bool {
 	return v.Rules >= chain.GuardedRules && withheldSince.Has(v, ledgers.CurrencyOf(v, reader))
 }
 
+func (b *Batch) intake() app.Intake { return app.Intake{Count: b.Received, From: b.TakenFrom} }
+
+func (b *Batch) readTakenFrom(v *app.View, fromQueue bool) chain.Time {
+	if !fromQueue {
+		return app.TakenFrom(v)
+	}
+	at, _ := takenFrom.Get(v, b.Currency)
+	return at
+}
+
+// lastTakenBy is readTakenFrom on the receiver's own state.
+func (b *Batch) lastTakenBy(v *app.View) chain.Time {
+	if v.Rules < chain.GuardedRules {
+		return 0
+	}
+	return b.readTakenFrom(v, v.Ledger == chain.ProviderID)
+}
+
+// withheldBytes is how much more a withheld transfer takes in a proof, for its two times and its longer key.
+const withheldBytes = 24
+
+// readWithheld goes on past what a consumer offers, since it may never have another block in which to release the rest.
+// It does not pass a transfer with a used number: the consumer could then no longer tell that from one which was taken.
+func (b *Batch) readWithheld(v *app.View, after uint64, lastTakenFrom chain.Time, room limit) {
+	b.readOn(after, &room, func(after uint64) (chain.Transfer, bool) {
+		if t, found := app.Offered(v, after); found {
+			return t, true
+		}
+		w, found := app.WithheldAfter(v, after)
+		room.bytes -= withheldBytes
+		return w.Transfer, found && (len(b.Transfers) > 0 || w.Prior <= lastTakenFrom)
+	})
+}
+
 // rejoinProvider takes the provider's counts on a consumer.
 func rejoinProvider(b *ledger.Block, batch *Batch) {
 	port, taken := b.Port(), batch.Received
-	if since := app.WithheldSince(&b.View); since != 0 {
+	if app.WithheldSince(&b.View) != 0 {
 		// A block's packets are in order, so the last has the highest count.
-		if taken = 0; batch.Time > since {
-			b.Taken = new(batch.Received)
-		}
+		b.Taken, b.TakenAsOf, taken = new(batch.intake()), batch.Time, 0
 	}
 	// An older packet in this block may still have brought the entries.
 	if b.Rules >= chain.GuardedRules && len(b.Arriving) == 0 && (taken > port.Sent || batch.Confirmed > port.Received) {
@@ -66,31 +98,51 @@ func rejoinConsumer(c *app.Context, batch *Batch) {
 	}
 	h := hub{c: c}
 	l := h.open(batch.Currency)
-	if h.confirm(l, batch.Received); batch.Time > since {
-		h.release(l, batch.Received)
-	}
+	h.release(l, batch, since)
 	if len(batch.Transfers) == 0 && batch.Confirmed > l.Received {
 		l.Received = min(batch.Confirmed, l.Received+QueueRoom)
 	}
 	links.Set(c, l.currency, l.Link)
 }
 
-// release puts what is withheld in a line's queue, after the places that the line has already taken.
-func (h *hub) release(l *line, taken uint64) {
-	offered := l.Sent
+// release puts what is withheld in a line's queue, after the places that the line has taken from blocks that were given up.
+// Counts from before the latest stall say nothing about what came after it.
+func (h *hub) release(l *line, batch *Batch, since chain.Time) {
+	offered, taken := l.Sent, batch.intake()
 	for offered > l.Confirmed && withheld.Has(h.c, queueKey{l.currency, offered - 1}) {
 		offered--
 	}
-	skipped := min(taken-min(taken, offered), 2*QueueRoom)
-	if skipped > 0 && l.Confirmed < offered {
+	// The line has these already, from a block that released them and was given up.
+	offered = h.offerWhile(l, offered, min(taken.Count, l.Sent), 0, taken.Covers)
+	h.confirm(l, taken.Count)
+	skipped := min(taken.Count-min(taken.Count, offered), 2*QueueRoom)
+	next, isWaiting := withheld.Get(h.c, queueKey{l.currency, offered})
+	switch {
+	case batch.Time <= since:
+		if skipped == 0 {
+			// Otherwise a provider whose every block is late would send nothing.
+			h.offerWhile(l, offered, l.Sent, 0, func(w *app.Withheld) bool { return w.At < batch.Time })
+		}
+	case skipped > 0 && l.Confirmed < offered:
 		// A queue has no gaps, so the next packet must confirm the rest first.
-		return
+	case skipped > 0 && isWaiting && next.At < since && taken.From == nil:
+		// The line may have it already, and this proof does not say.
+	default:
+		h.offerWhile(l, offered, l.Sent, skipped, func(*app.Withheld) bool { return true })
+		l.Sent, l.Confirmed = l.Sent+skipped, l.Confirmed+skipped
+		withheldSince.Delete(h.c, l.currency)
 	}
-	for place := offered; place < l.Sent; place++ {
-		t, _ := withheld.Get(h.c, queueKey{l.currency, place})
+}
+
+// offerWhile moves withheld transfers to the queue, skipped places further on, and returns the place at which it stopped.
+func (h *hub) offerWhile(l *line, place, end, skipped uint64, isDue func(*app.Withheld) bool) uint64 {
+	for ; place < end; place++ {
+		w, _ := withheld.Get(h.c, queueKey{l.currency, place})
+		if !isDue(&w) {
+			break
+		}
 		withheld.Delete(h.c, queueKey{l.currency, place})
-		queues.Set(h.c, queueKey{l.currency, place + skipped}, t)
+		queues.Set(h.c, queueKey{l.currency, place + skipped}, w.Transfer)
 	}
-	l.Sent, l.Confirmed = l.Sent+skipped, l.Confirmed+skipped
-	withheldSince.Delete(h.c, l.currency)
+	return place
 }

@@ -1,6 +1,7 @@
 package transfer_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -112,7 +113,7 @@ func TestAPlainStallReturnsNoTransfer(t *testing.T) {
 	}
 	for range 5 {
 		send()
-		w.Now = w.Now.Add(5 * chain.Second)
+		w.stall()
 		send()
 	}
 	w.steps(5)
@@ -123,7 +124,7 @@ func TestAPlainStallReturnsNoTransfer(t *testing.T) {
 func TestASuccessorSendsWhatItsPredecessorWithheld(t *testing.T) {
 	w := newWorld(t, chain.GuardedRules)
 	w.quill.Cut = true
-	w.Now = w.Now.Add(5 * chain.Second)
+	w.stall()
 	w.send(w.quill, "alice", remit(w.Provider, w.quill.ID(), 7, ""))
 	w.send(w.Provider, "alice", remit(w.quill, chain.ProviderID, 9, ""))
 	w.retire(w.quill)
@@ -131,4 +132,97 @@ func TestASuccessorSendsWhatItsPredecessorWithheld(t *testing.T) {
 	w.steps(6)
 	require.EqualValues(t, 7, holds(w.Provider, "bob", w.quill.ID()))
 	require.EqualValues(t, 9, holds(heir, "bob", chain.ProviderID))
+}
+
+func (w *world) stall() { w.Now = w.Now.Add(5 * chain.Second) }
+
+func TestWhatALedgerSendsBetweenAStallAndItsEndArrives(t *testing.T) {
+	w := newWorld(t, chain.GuardedRules)
+	w.Pass(provider.Motion{Retire: new(w.quill.ID())})
+	w.steps(3)
+	w.quill.Cut = true
+	w.stall()
+	first := w.send(w.quill, "alice", remit(w.Provider, w.quill.ID(), 7, ""))
+	last := w.send(w.quill, "alice", remit(w.Provider, w.quill.ID(), 20, ""))
+	w.quill.Stopped, w.quill.Cut = true, false
+	w.steps(5)
+	require.EqualValues(t, 27, holds(w.Provider, "bob", w.quill.ID()))
+	require.Equal(t, transfer.Delivered, w.locate(first).Status)
+	require.Equal(t, transfer.Delivered, w.locate(last).Status)
+
+	before := w.quill.Balance("alice")
+	w.RunUntil(5*chain.Minute, func() bool { return w.line(w.quill.ID()).State == provider.StateRetired })
+	heir := w.LaunchAs(w.NewSuccessor("heir", w.quill))
+	w.steps(6)
+	require.Equal(t, before, heir.Balance("alice"), "the successor returns neither")
+	require.EqualValues(t, 27, holds(w.Provider, "bob", w.quill.ID()))
+}
+
+func TestATransferIsPaidOnceIfTheBlocksThatReleasedItAreAbandoned(t *testing.T) {
+	for name, toProvider := range map[string]bool{"a consumer's": true, "the provider's": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, chain.GuardedRules)
+			from, to := w.Provider, w.quill
+			if toProvider {
+				from, to = to, from
+			}
+			w.quill.Cut = true
+			w.stall()
+			sent := w.send(from, "alice", remit(to, from.ID(), 500, ""))
+			before, abandon := from.Balance("alice"), from.Mark()
+			w.quill.Cut = false
+			w.steps(4)
+			from.Stopped = true
+			w.steps(3)
+			require.EqualValues(t, 500, holds(to, "bob", from.ID()))
+			abandon()
+			from.Stopped = false
+			w.steps(6)
+			require.Equal(t, before, from.Balance("alice"))
+			require.EqualValues(t, 500, holds(to, "bob", from.ID()))
+			require.Equal(t, transfer.Delivered, w.locate(sent).Status)
+			w.send(from, "alice", remit(to, from.ID(), 7, ""))
+			w.steps(5)
+			require.EqualValues(t, 507, holds(to, "bob", from.ID()))
+		})
+	}
+}
+
+func TestASecondStallHidesNoUsedNumber(t *testing.T) {
+	w := newWorld(t, chain.GuardedRules)
+	w.quill.Send("alice", remit(w.Provider, w.quill.ID(), 500, ""))
+	w.abandonNext(w.quill)
+	w.quill.Cut = true
+	namesake := w.send(w.quill, "alice", remit(w.Provider, w.quill.ID(), 7, ""))
+	w.stall()
+	w.send(w.quill, "alice", remit(w.Provider, w.quill.ID(), 20, ""))
+	// The provider reads both before the ledger hears from it.
+	w.quill.Stopped, w.quill.Cut = true, false
+	w.steps(3)
+	w.quill.Stopped = false
+	w.steps(6)
+	require.Equal(t, transfer.Returned, w.locate(namesake).Status)
+	require.EqualValues(t, 520, holds(w.Provider, "bob", w.quill.ID()))
+}
+
+func TestTransfersGoOnWhileEveryBlockIsLate(t *testing.T) {
+	w := newWorld(t, chain.GuardedRules)
+	w.quill.Send("alice", remit(w.Provider, w.quill.ID(), 1, ""))
+	w.Provider.Send("alice", remit(w.quill, chain.ProviderID, 1, ""))
+	for range 8 {
+		w.stall()
+		w.Step()
+	}
+	require.EqualValues(t, 1, holds(w.Provider, "bob", w.quill.ID()))
+	require.EqualValues(t, 1, holds(w.quill, "bob", chain.ProviderID))
+}
+
+func TestAFullPacketOfWithheldTransfersFitsItsLimit(t *testing.T) {
+	w := newWorld(t, chain.GuardedRules)
+	w.quill.Cut = true
+	w.stall()
+	require.Zero(t, w.flood(w.quill, w.Provider, 4096, strings.Repeat("m", 32)))
+	w.quill.Stopped, w.quill.Cut = true, false
+	w.steps(6)
+	require.EqualValues(t, 4096, holds(w.Provider, "bob", w.quill.ID()))
 }

@@ -52,6 +52,8 @@ type Batch struct {
 	Confirmed uint64
 	// Time is that of the header which proves it.
 	Time chain.Time
+	// TakenFrom is the time of the receiver's block from which the sender last took a transfer, if the proof has it.
+	TakenFrom *chain.Time
 	// Rules is the sender's version, if the provider awaits a proof of it.
 	Rules uint32
 	// Transfers follow those that the receiver has taken.
@@ -74,6 +76,24 @@ func (b *Batch) readTransfers(v *app.View, after uint64, fromQueue bool, room li
 	if fromQueue {
 		next = func(after uint64) (chain.Transfer, bool) { return queues.Get(v, queueKey{b.Currency, after}) }
 	}
+	b.readOn(after, &room, next)
+}
+
+// readOffer reads what a packet brings a receiver, which last took from the sender's block of a time.
+func (b *Batch) readOffer(v *app.View, to Place, fromQueue bool, lastTakenFrom chain.Time) {
+	room, isGuarded := limitOf(to.Rules, to.Ledger), to.Rules >= chain.GuardedRules
+	if isGuarded {
+		// This keeps it in the proof.
+		b.readTakenFrom(v, fromQueue)
+	}
+	if isGuarded && !fromQueue {
+		b.readWithheld(v, to.Received, lastTakenFrom, room)
+	} else {
+		b.readTransfers(v, to.Received, fromQueue, room)
+	}
+}
+
+func (b *Batch) readOn(after uint64, room *limit, next func(after uint64) (chain.Transfer, bool)) {
 	for ; after < b.Sent && len(b.Transfers) < room.count && room.bytes > 0; after++ {
 		t, found := next(after)
 		if !found {
@@ -144,7 +164,7 @@ func Prove(version *state.Version, moment app.Moment, to Place) Offer {
 	recorder, fromQueue := version.Record(), moment.Ledger == chain.ProviderID
 	v := app.NewUnmeteredView(recorder, app.Namespace, moment)
 	batch := readCounts(v, to.Ledger, fromQueue)
-	batch.readTransfers(v, to.Received, fromQueue, limitOf(to.Rules, to.Ledger))
+	batch.readOffer(v, to, fromQueue, chain.EndOfTime)
 	batch.readRules(recorder, to)
 	return Offer{Sent: batch.Sent, Received: batch.Received, Proof: recorder.Proof(), Height: moment.Height + app.QuickBlocksOf(version)}
 }
@@ -173,9 +193,14 @@ func Unpack(v *app.View, packet *chain.Packet) (*chain.Packet, *Batch, error) {
 		// The first state claims a line that the provider did not give it. Its log must go on all the same.
 		return log, nil, nil
 	}
+	if v.Rules >= chain.GuardedRules {
+		if at := batch.readTakenFrom(sender, fromQueue); proven.Err() == nil {
+			batch.TakenFrom = &at
+		}
+	}
 	// A proof may end anywhere, since the receiver may have gone on while the relay fetched it.
 	place := placeOf(v, header.Ledger)
-	batch.readTransfers(sender, place.Received, fromQueue, room)
+	batch.readOffer(sender, place, fromQueue, batch.lastTakenBy(v))
 	batch.readRules(proven, place)
 	batch.Time = header.Time
 	return log, batch, nil
@@ -197,7 +222,7 @@ func Accept(b *ledger.Block, batch *Batch) {
 	b.Confirm(paced(b, batch.Received))
 	b.Freed += int(b.Port().Confirmed - before)
 	if len(batch.Transfers) > len(b.Arriving) {
-		b.Arriving = batch.Transfers
+		b.Arriving, b.ArrivingFrom = batch.Transfers, batch.Time
 	}
 }
 
@@ -228,15 +253,18 @@ func paced(b *ledger.Block, taken uint64) uint64 {
 // that are due. A ledger that is retiring sends back all that is new.
 func Receive(b *ledger.Block, retiring bool) {
 	if b.Taken != nil {
-		b.Release(*b.Taken)
+		b.Settle(*b.Taken, b.TakenAsOf)
 	}
 	var refusal error
 	if retiring {
 		refusal = ErrNoSuchLedger
 	}
-	for _, t := range b.Arriving {
+	for i, t := range b.Arriving {
 		if !b.Receive(t, refusal) {
 			break
+		}
+		if i == 0 && b.Rules >= chain.GuardedRules && b.Ledger != chain.ProviderID {
+			b.NoteTakenFrom(b.ArrivingFrom)
 		}
 	}
 	b.Proclaim()

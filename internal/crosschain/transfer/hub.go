@@ -65,6 +65,9 @@ func Route(c *app.Context, batch *Batch) {
 		from.Received++
 		h.route(from, t, batch.Supply)
 	}
+	if c.Rules >= chain.GuardedRules && from.currency != chain.ProviderID && from.Received > from.stored.Received {
+		takenFrom.Set(c, from.currency, batch.Time)
+	}
 	for _, l := range h.lines {
 		if l.Link != l.stored {
 			links.Set(c, l.currency, l.Link)
@@ -107,8 +110,8 @@ type line struct {
 	state string
 	// isUnproven means that its newest ledger may still be on the first rules.
 	isUnproven bool
-	// queue is where its new transfers go, which after a stall is withheld.
-	queue app.Map[queueKey, chain.Transfer]
+	// isWithheld means that its new transfers wait, after a stall.
+	isWithheld bool
 }
 
 func (h *hub) open(currency chain.Asset) *line {
@@ -117,16 +120,14 @@ func (h *hub) open(currency chain.Asset) *line {
 			return l
 		}
 	}
-	l := &line{currency: currency, queue: queues}
+	l := &line{currency: currency}
 	heir, err := ledgers.Heir(h.c, currency)
 	if err != nil {
 		return l
 	}
 	l.Link, _ = links.Get(h.c, currency)
 	l.stored, l.state, l.isUnproven = l.Link, heir.State, unproven.Has(h.c, heir.ID)
-	if h.c.Rules >= chain.GuardedRules && withheldSince.Has(h.c, currency) {
-		l.queue = withheld
-	}
+	l.isWithheld = h.c.Rules >= chain.GuardedRules && withheldSince.Has(h.c, currency)
 	h.lines = append(h.lines, l)
 	return l
 }
@@ -224,7 +225,11 @@ func (h *hub) deposit(to *line, t *chain.Transfer) {
 }
 
 func (h *hub) enqueue(to *line, t *chain.Transfer) {
-	to.queue.Set(h.c, queueKey{to.currency, to.Sent}, *t)
+	if key := (queueKey{to.currency, to.Sent}); to.isWithheld {
+		withheld.Set(h.c, key, app.Withheld{Transfer: *t, At: h.c.Time})
+	} else {
+		queues.Set(h.c, key, *t)
+	}
 	if to.Sent++; t.Refusal != "" {
 		returning.Set(h.c, app.TransferID{Origin: t.Origin, Number: t.Number}, t.Refusal)
 	}

@@ -46,7 +46,7 @@ func (s *Sightings) Locate() Location {
 	switch {
 	case s.Origin.Refusal != "":
 		return Location{Returned, 0, s.Origin.Refusal}
-	case s.Provider.Origin.Received < s.Number || s.Origin.Withheld:
+	case s.Provider.Origin.Received < s.Number || s.Origin.WithheldMs > s.Provider.TakenFromMs:
 		return Location{InFlight, FromOrigin, ""}
 	case s.Provider.Refusal != "":
 		return Location{InFlight, ToOrigin, s.Provider.Refusal}

@@ -11,7 +11,7 @@ func Narrow(v *app.View, header *chain.Header, proof []byte) []byte {
 	narrowed, err := state.Narrow(header.State, proof, func(proven app.Reader) {
 		sender, fromQueue := senderOf(proven, header, v.Rules)
 		batch, place := readCounts(sender, v.Ledger, fromQueue), placeOf(v, header.Ledger)
-		batch.readTransfers(sender, place.Received, fromQueue, limitOf(v.Rules, v.Ledger))
+		batch.readOffer(sender, place, fromQueue, batch.lastTakenBy(v))
 		batch.readRules(proven, place)
 	})
 	if err != nil {

@@ -69,6 +69,8 @@ type Passage struct {
 	Destination Link `json:"destination"`
 	// Taken is the number of the origin's last transfer that the destination has confirmed.
 	Taken uint64 `json:"taken"`
+	// TakenFromMs is the time of the origin's block from which the provider last took a transfer.
+	TakenFromMs uint64 `json:"taken_from_ms,omitempty"`
 	// Refusal is set while the provider holds the transfer on its way back.
 	Refusal string `json:"refusal,omitempty"`
 	// Queued is set while the provider holds it for the destination. Of what was queued before version 3
@@ -82,6 +84,10 @@ var PassageQuery = app.NewQuery("passage", func(v *app.View, r PassageRequest) (
 	destination := ledgers.CurrencyOf(v, r.Destination)
 	p.Destination, _ = links.Get(v, destination)
 	p.Taken, _ = taken.Get(v, pair{destination, r.Origin})
+	if v.Rules >= chain.GuardedRules {
+		at, _ := takenFrom.Get(v, r.Origin)
+		p.TakenFromMs = uint64(at)
+	}
 	p.Refusal, _ = returning.Get(v, r.TransferID)
 	p.Queued = v.Rules >= chain.FairRules && queued.Has(v, r.TransferID) ||
 		p.Taken < r.Number && p.Destination.Confirmed < unindexed(v, destination, &p.Destination)
@@ -93,5 +99,6 @@ func Queued(s app.State, line chain.Asset, after uint64) (chain.Transfer, bool) 
 	if t, found := queues.Get(s, queueKey{line, after}); found {
 		return t, true
 	}
-	return withheld.Get(s, queueKey{line, after})
+	w, found := withheld.Get(s, queueKey{line, after})
+	return w.Transfer, found
 }

@@ -60,8 +60,8 @@ interface Counts {
   received: number;
 }
 
-type Trace = Counts & { newest: number; forgotten: number; refusal?: string; withheld?: boolean };
-type Passage = { origin: Counts; destination: Counts; refusal?: string; queued?: boolean };
+type Trace = Counts & { newest: number; forgotten: number; refusal?: string; withheld_ms?: number };
+type Passage = { origin: Counts; destination: Counts; taken_from_ms?: number; refusal?: string; queued?: boolean };
 type Line = {
   ledger_id: number;
   state: string;
@@ -125,7 +125,8 @@ async function sight({ origin, number, destination }: Transfer, heir: number, as
     if (hub.refusal) return onceKept(heir, hub.origin, (last) => Boolean(last.refusal), returned);
     return heir !== 0 && hub.origin.sent < home.received ? { status: "unknown" } : returned;
   }
-  if (hub.origin.received < number || home.withheld) return { status: "in_flight", waiting_for: 0 };
+  const isNumberUsed = (home.withheld_ms ?? 0) > (hub.taken_from_ms ?? 0);
+  if (hub.origin.received < number || isNumberUsed) return { status: "in_flight", waiting_for: 0 };
   if (hub.refusal) return { status: "in_flight", waiting_for: heir, refusal: hub.refusal };
   // The provider hears of a delivery only later, so it cannot speak for a destination that is silent.
   const lags = home.received < hub.origin.confirmed || hub.destination.received < (there?.confirmed ?? 0);

@@ -8,7 +8,7 @@ import { History, type Source } from "../verify/history.js";
 import { looksOld } from "../verify/latest.js";
 import { required } from "../verify/messages.js";
 import type { Trust } from "../verify/trust.js";
-import { FateProver, NoLeaseError } from "./fate.js";
+import { type Fate, FateProver, NoLeaseError } from "./fate.js";
 import type { LedgerRecord } from "./lineage.js";
 import { type Known, type Profile, providerName } from "./profile.js";
 import { Provider } from "./provider.js";
@@ -100,7 +100,12 @@ export class Catalog {
     if (!this.#wasProviderSlow) await new Promise((resume) => setTimeout(resume, nameHedgeMs));
     signal.throwIfAborted();
     this.#wasProviderSlow = true;
-    const { successor, nameHolder } = await known.prover.fate(signal);
+    const { successor, nameHolder } = await known.prover.fate(signal).catch(async (unknown): Promise<Fate> => {
+      // No name passes before a retirement.
+      const hasKept = unknown instanceof NoLeaseError && (await known.prover.precedesRetirement(signal));
+      if (hasKept) return { state: "running", nameHolder: known.id };
+      throw unknown;
+    });
     // Such a fate is kept for ever, and the name may have passed on again since.
     if (successor) throw new NoLeaseError(`ledger ${known.id} has been taken over`);
     return this.byId(nameHolder, signal);

@@ -49,6 +49,18 @@ export class FateProver {
     return this.#final ?? untilAborted(this.#inquiry.recent(isUsable), signal);
   }
 
+  /** Reports whether the ledger has been halted too briefly to have been retired. Half of the least wait is slack for slow clocks. */
+  async precedesRetirement(signal: AbortSignal): Promise<boolean> {
+    const { nodes, history } = this.#source;
+    if (history.hasEnded) return false;
+    return nodes.ask(async (attempt) => {
+      const state = await history.state(attempt, "supply", {});
+      const { P, Settings, Retiring } = required(state.get("c/progress", undefined, readProgress), "lease");
+      const now = Math.max(Date.now(), parseTime(state.signed.header.time));
+      return !Retiring && now <= P.Time + Settings.TrustPeriod + Settings.MaturityPeriod / 2n;
+    }, signal);
+  }
+
   /** Is `fate`, where a successor always comes with an end. A takeover under version 2 of the rules recorded none. */
   async fateWithEnd(signal?: AbortSignal, since?: Moment): Promise<Fate> {
     const fate = await this.fate(signal, since);
