@@ -8,8 +8,14 @@ import (
 // LeastSlack is the least time after which a Sender takes a node for silent.
 const LeastSlack = leastSlack
 
-// NeglectedAfter is the least time before each scout that a Sender copies to another node.
-const NeglectedAfter = neglectedAfter
+// HoldScouts keeps a Sender from copying a transaction to another node only because no block is known to pass.
+func (s *Sender) HoldScouts() {
+	s.mu.Lock()
+	defer s.unlock()
+	for _, lane := range s.lanes {
+		lane.scoutAt = time.Now().Add(time.Hour)
+	}
+}
 
 // SetClock replaces the clock by which blocks seem recent and proofs age. Call it before any other method.
 func (c *Client) SetClock(now func() time.Time) { c.verifier.Now = now }

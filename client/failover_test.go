@@ -164,18 +164,15 @@ func TestEverythingMovesInOrderFromANodeThatFailsAfterTakingIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := stalledWorld(t)
 			w.good.Behave(notCurrent)
-			b, began := w.newBatch(w.bad.URL, w.good.URL), time.Now()
+			b := w.newBatch(w.bad.URL, w.good.URL)
+			b.sender.HoldScouts()
 			b.sendMany(200)
 			eventually(t, func() bool { return pooled(w.bad) == 200 })
 			spoil(w.bad)
 			w.good.Behave(servertest.Conduct{})
 			// No block passes, so only the node's own state can cause the move.
 			eventually(t, func() bool { return pooled(w.good) == 200 })
-			// On a busy machine there may have been time for a scout to go ahead.
-			came, mostScouts := w.good.HandedIn(), int(time.Since(began)/client.NeglectedAfter)
-			require.ElementsMatch(t, b.ids, came)
-			rest := slices.DeleteFunc(b.ids, func(id chain.TxID) bool { return slices.Contains(came[:mostScouts], id) })
-			require.Equal(t, rest, came[mostScouts:])
+			require.Equal(t, b.ids, w.good.HandedIn())
 		})
 	}
 }

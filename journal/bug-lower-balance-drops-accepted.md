@@ -10,5 +10,6 @@ Where the first reached a block alone, the third expired instead: 1 to 8 payment
 **Fix.** A client's transaction stays for as long as its own fee can be paid. Leaders still take only what the funds cover, so it waits until those before it have run.
 
 **Cost.** Its node forwards it in vain for a block or two. A sender could make that last, with payments that are sure to fail. So each such block counts as waste toward the leash, which then holds every sender to a few transactions more than it has had saved.
+That harmed other senders, and [was changed](bug-uncovered-bids-drain-one-a-block.md).
 
 **Test.** `TestAnAcceptedPaymentIsSavedThoughItsSenderHasSinceSpentElsewhere` failed before.

@@ -165,4 +165,20 @@ So no proof fits on any machine, which the old test only assumed. It takes 2 s.
 In the same run the test of a page on a thin link took 23 s and not 7, and the client asked for too many copies. That test is unchanged. The full checks now run the TypeScript tests before the Go tests that start devnets.
 
 An independent reader (a model) found the new test of short deadlines stricter on its point, and looser on another: a client that waited under 2 s for the frozen provider in every call would now pass.
-That gap is open. A client that keeps and shares no proof was planted, and the test caught it.
+That gap was closed later, as the next section says. A client that keeps and shares no proof was planted, and the test caught it.
+
+## Six tests made strict again
+
+Independent readers (models) judged these weaker than they had been.
+
+| Test | What had slipped | Now |
+| --- | --- | --- |
+| `TestAnOverloadedLedgerSavesWhatItsNodesAccept` | Once full, the ledger refused all its lives of 10 s, so the second half tested nothing | Each case also runs with lives of 15 to 60 s, until ten have been accepted in that half. None may expire. The two tests of a cut also demand that some are accepted |
+| The scenarios' wait for nodes to be at work | Any retired ledger was excused, even one that was retired wrongly | Only those that the scenario voted to retire |
+| The rollback of a disk | Any missing folder made it a wipe, without a word | That is an error, unless the node is down and has never crashed, or waits for its first start |
+| `TestASlowQueryDoesNotHoldUpAnotherOfTheApplication` | The spare worker answered, so the cap on one query's workers went untested | Its quick query has never been timed, and so cannot have the spare worker |
+| `TestEverythingMovesInOrderFromANodeThatFailsAfterTakingIt` | One transaction for each 2 s could be out of order, as a scout might be | The test holds scouts back, and demands the exact order again |
+| Short deadlines in TypeScript | The deadline grew to 2 s | It is 100 ms again, not counting the time in which a running node is being asked |
+
+The first row's new cases first demanded a late acceptance in each of two seeds. On 1 Mbit/s the flood won every race for room in one of them. Twelve seeds then gave only 6 of the ten.
+There the ledger saves about a tenth of the flood, but took under 1 in 100 of that user's single tries. Nothing promises room, so the sample stayed at ten, and the user now tries every 110 ms instead of every 500.

@@ -116,4 +116,6 @@ One whole run held every bound but those of the two forward steps.
 | The same, with no honest transaction first sent to the attacker's own node | 1,071 to 1,167 ms at 130 |
 
 So the second miss is no noise. The attacker uses a validator's key while that validator's node still takes honest transactions, and those
-are the ones that wait. Users of other nodes are within the bound. The step was left as it is, and fails.
+are the ones that wait. Users of other nodes are within the bound. The step was left as it is, and failed.
+
+It was run once more for release 0.5.0, on four cores, and held. Under 12,512 copies, honest p99 stayed at 1,031 ms, and all 84,133 payments were saved. Which change cured it was not traced.

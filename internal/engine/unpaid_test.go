@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -25,6 +26,12 @@ var squander = app.NewOperation("squander", func(c *app.Context, _ struct{}) err
 	return c.Transfer(c.Sender, ledgertest.Address("bob"), c.Balance(c.Sender))
 })
 
+type offer struct{ Amount uint64 }
+
+// bid says that it spends an amount, and then fails.
+var bid = app.NewOperation("bid", func(*app.Context, offer) error { return errors.New("not on sale") }).
+	Spending(func(_ *app.View, o offer) uint64 { return o.Amount })
+
 const floodTxs, floodAccounts = 2000, 12
 
 // newFeeCluster has a fee of 1, and accounts named by number that hold some funds each.
@@ -42,7 +49,7 @@ func newFeeCluster(t *testing.T, funds uint64) *cluster {
 		for i := range 4 {
 			genesis.Validators = append(genesis.Validators, chain.Validator{Name: ledgertest.Validator(i), Power: 1, Key: keyOf(i).Public()})
 		}
-		application := &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{payments.Pay, squander}}
+		application := &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{payments.Pay, squander, bid}}
 		return ledger.Rules{Role: consumer.NewRole(), Application: application}, genesis, tree
 	})
 }
@@ -205,4 +212,30 @@ func TestAnAcceptedPaymentIsSavedThoughItsSenderHasSinceSpentElsewhere(t *testin
 	require.Equal(t, 1, c.txsIn(4))
 	c.loses = nil
 	require.Equal(t, 2, c.txsIn(5)+c.txsIn(6)+c.txsIn(7))
+}
+
+// outbid has a node accept bids that are all covered, while their sender spends all but some funds through the leader of block 4.
+func outbid(t *testing.T, count int, amount, left uint64) (c *cluster, entry *member) {
+	const funds = 1 << 30
+	c = newFeeCluster(t, funds)
+	entry = c.anyBut(c.leaderAt(4))
+	c.loses = func(l letter, m *wire.Message) bool { return l.from == entry.index && m.Forward != nil }
+	c.leaderAt(4).take(c.signedBy(0, 1, paying(funds-1-left))...)
+	entry.take(c.signedBy(0, count, bid.With(offer{amount}))...)
+	require.Equal(t, 1, c.txsIn(4))
+	c.loses = nil
+	return c, entry
+}
+
+func TestAcceptedBidsThatTheFundsCoverOnlySinglyAreSavedTogether(t *testing.T) {
+	c, entry := outbid(t, 400, 1000, 1900)
+	entry.take(c.signedBy("alice", 300, paying(1))...)
+	require.Equal(t, 700, c.txsIn(5)+c.txsIn(6)+c.txsIn(7))
+}
+
+func TestBidsThatWaitForTheirSendersFundsLeashOthersOnlyBriefly(t *testing.T) {
+	c, entry := outbid(t, 400, 19, 400)
+	c.reach(8)
+	require.Positive(t, entry.Status().PoolTxs)
+	entry.take(c.signedBy("alice", 300, paying(1))...)
 }

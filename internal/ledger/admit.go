@@ -104,7 +104,7 @@ func (g *Gate) admit(tx *chain.Tx) (Pledge, error) {
 	defer watched.release()
 	g.decoder.reset()
 	decoded := g.decoder.decode(g.application(), g.Head, tx, &watched)
-	charge := g.Head.chargeFor(tx)
+	charge := g.Head.FeeOf(tx)
 	switch err := g.Head.check(g.view, decoded); {
 	case err != nil && g.machine.forgives(g.view, tx, err):
 		return waivedPledge, nil
@@ -140,7 +140,7 @@ func (g *Gate) Renew(tx *chain.Tx, pledge *Pledge) bool {
 	if err != nil {
 		return false
 	}
-	charge := g.Head.chargeFor(tx)
+	charge := g.Head.FeeOf(tx)
 	if charge == 0 && *pledge == waivedPledge {
 		return g.machine.waives(g.view, tx)
 	}
@@ -169,11 +169,12 @@ func (g *Gate) Saved(id chain.TxID) bool { return g.machine.Saved(id) }
 // Close releases the state.
 func (g *Gate) Close() { g.version.Release() }
 
-func (h *Head) chargeFor(tx *chain.Tx) uint64 { return h.Terms.Fee + h.Room.priceOf(len(tx.Raw)) }
+// FeeOf returns what the next block would charge for a transaction, whether it succeeds or fails.
+func (h *Head) FeeOf(tx *chain.Tx) uint64 { return h.Terms.Fee + h.Room.priceOf(len(tx.Raw)) }
 
 // checkEnvelope comes before decoding, so that no application's code runs for a transaction that it refuses.
 func (h *Head) checkEnvelope(tx *chain.Tx, earliest, latest chain.Time) error {
-	charge := h.chargeFor(tx)
+	charge := h.FeeOf(tx)
 	switch expiry := tx.Guard.Expiry; {
 	case tx.Ledger != h.Domain.Ledger:
 		return fmt.Errorf("%w: it names ledger %d, and this is ledger %d", ErrWrongLedger, tx.Ledger, h.Domain.Ledger)
@@ -191,7 +192,7 @@ func (h *Head) checkEnvelope(tx *chain.Tx, earliest, latest chain.Time) error {
 
 // check tells whether a block may hold a transaction, whose err includes that of checkEnvelope.
 func (h *Head) check(view *app.View, tx decodedTx) error {
-	switch charge, payer := h.chargeFor(tx.Tx), tx.FeePayer(); {
+	switch charge, payer := h.FeeOf(tx.Tx), tx.FeePayer(); {
 	case tx.err != nil:
 		return tx.err
 	case charge > 0 && view.Balance(payer) >= charge:

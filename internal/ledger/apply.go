@@ -58,7 +58,7 @@ func (x *execution) perform(tx decodedTx, earlier error) (failure, refusal error
 	if refusal = x.takeCharge(tx.Tx); refusal != nil {
 		return nil, refusal
 	}
-	if x.useMandates(tx, x.head.chargeFor(tx.Tx)); earlier != nil {
+	if x.useMandates(tx, x.head.FeeOf(tx.Tx)); earlier != nil {
 		return earlier, nil
 	}
 	failure = x.applySteps(tx)
@@ -83,7 +83,7 @@ func (x *execution) takeCharge(tx *chain.Tx) error {
 		// The check has seen the funds, so this cannot fail.
 		_ = x.run.PayPrice(x.role.Context, tx.FeePayer(), price)
 	}
-	x.charged += x.head.chargeFor(tx)
+	x.charged += x.head.FeeOf(tx)
 	return nil
 }
 

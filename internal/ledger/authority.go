@@ -44,7 +44,7 @@ func (a authority) judge(tx *chain.Tx) (*mandates, error) {
 			continue
 		}
 		var err error
-		found[party], err = app.Authorize(a.view, tx, party, a.head.chargeFor(tx))
+		found[party], err = app.Authorize(a.view, tx, party, a.head.FeeOf(tx))
 		if isGranted := a.trustsUnsigned && errors.Is(err, app.ErrUnsigned); err != nil && !isGranted {
 			return nil, fmt.Errorf("%w: %w", ErrUnauthorized, err)
 		}

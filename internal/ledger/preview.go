@@ -69,7 +69,7 @@ func Preview(rules Rules, state app.Reader, s Setting, tx *chain.Tx) (*Forecast,
 		_, unauthorized := x.authority().judge(tx)
 		return nil, cmp.Or(unauthorized, refusal)
 	}
-	forecast := &Forecast{Result: x.resultOf(tx, failure), Fee: max(x.charged, head.chargeFor(tx)), Work: x.used.Work - tx.SealWork()}
+	forecast := &Forecast{Result: x.resultOf(tx, failure), Fee: max(x.charged, head.FeeOf(tx)), Work: x.used.Work - tx.SealWork()}
 	if failure != nil {
 		forecast.Message = failure.Error()
 	}

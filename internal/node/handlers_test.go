@@ -145,7 +145,8 @@ func TestQueriesThatDoNotReturnLeaveOtherReadsTheirWorkers(t *testing.T) {
 }
 
 // isAnsweredBeside reports whether a quick query is answered while calls of slow ones run, and more of them wait.
-func isAnsweredBeside(t *testing.T, running ...string) bool {
+// Only a query that has been timed before can have the spare worker.
+func isAnsweredBeside(t *testing.T, isTimed bool, running ...string) bool {
 	began, release := make(chan struct{}, 2*len(running)), make(chan struct{})
 	hold := func(*app.View, struct{}) (bool, error) { began <- struct{}{}; <-release; return true, nil }
 	f := startFaulty(t, nil, nil, app.NewQuery("bids", hold), app.NewQuery("asks", hold),
@@ -158,10 +159,11 @@ func isAnsweredBeside(t *testing.T, running ...string) bool {
 		api.ServeHTTP(response, request)
 		return response.Code
 	}
-	asked := time.Now()
-	require.Equal(t, http.StatusOK, ask(t.Context(), "lots"))
-	// However long that took on this machine, the query counts as quick after ten times as long.
-	time.Sleep(10 * time.Since(asked))
+	if asked := time.Now(); isTimed {
+		require.Equal(t, http.StatusOK, ask(t.Context(), "lots"))
+		// However long that took on this machine, the query counts as quick after ten times as long.
+		time.Sleep(10 * time.Since(asked))
+	}
 	var slow sync.WaitGroup
 	var hasEnded atomic.Bool
 	defer slow.Wait()
@@ -193,11 +195,11 @@ func callsAtWorkers() (calls int) {
 }
 
 func TestASlowQueryDoesNotHoldUpAnotherOfTheApplication(t *testing.T) {
-	require.True(t, isAnsweredBeside(t, "bids", "bids"))
+	require.True(t, isAnsweredBeside(t, false, "bids", "bids"))
 }
 
 func TestTwoSlowQueriesDoNotHoldUpAThird(t *testing.T) {
-	require.True(t, isAnsweredBeside(t, "bids", "bids", "asks"))
+	require.True(t, isAnsweredBeside(t, true, "bids", "bids", "asks"))
 }
 
 func TestAQueryThatIsSlowButReadsOnIsNotCalledStuck(t *testing.T) {

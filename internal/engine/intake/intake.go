@@ -100,7 +100,7 @@ func ownedBy(h *height.Height, seat int) func(*chain.Tx) mempool.Owner {
 }
 
 func (in *Pools) final() mempool.Ledger {
-	return mempool.Ledger{Time: in.head.Time, Saved: in.machine.Saved}
+	return mempool.Ledger{Time: in.head.Time, Saved: in.machine.Saved, FeeOf: in.head.FeeOf}
 }
 
 // Admit pools those of a client's checked transactions that still stand, and notes on the others why not. settle,

@@ -19,12 +19,32 @@ func covers(pledged uint64, next ledger.Pledge) bool {
 	return pledged == 0 || next.Amount == 0 || pledged+next.Amount <= next.Balance
 }
 
-func (p pledges) add(sender chain.Address, next ledger.Pledge) {
-	if next.Amount > 0 {
-		p[sender] += next.Amount
+// FeeOf tells what a block would charge for a transaction.
+type FeeOf func(*chain.Tx) uint64
+
+// claim returns what a transaction takes of a balance of which some is pledged, and whether the rest covers that.
+// A door can refuse it, but once accepted it must be saved. It then needs only its fee: if those before it spend what they say, it fails.
+func claim(pledged uint64, e *Entry, isAccepted bool, feeOf FeeOf) (amount uint64, isCovered bool) {
+	next := e.Pledge
+	if isAccepted && !covers(pledged, next) {
+		// A waived fee counts as 1, as it does in its pledge.
+		next.Amount = max(feeOf(e.Tx), 1)
+	}
+	return next.Amount, covers(pledged, next)
+}
+
+func (p pledges) of(e *Entry) uint64 {
+	if e.Pledge.Amount == 0 {
+		return 0
+	}
+	return p[e.Purse()]
+}
+
+func (p pledges) add(e *Entry, amount uint64) {
+	if amount > 0 {
+		p[e.Purse()] += amount
 	}
 }
 
-func (p pledges) cover(e *Entry) bool {
-	return e.Pledge.Amount == 0 || covers(p[e.Purse()], e.Pledge)
-}
+// isAccepted reports whether what comes to the pool from an origin has passed another member's door.
+func (p *Pool) isAccepted(origin Origin) bool { return !p.isOfClients() || origin == AdoptedFromMember }

@@ -63,6 +63,8 @@ type Entry struct {
 	isUrgent bool
 	// parked means that it has entered its pool by way of the parking room.
 	parked, gone, saved bool
+	// wasted means that the leash has counted it.
+	wasted bool
 }
 
 // Gone reports whether the entry has left its pool.
@@ -235,6 +237,7 @@ type Ledger struct {
 	// Time is that of the newest.
 	Time  chain.Time
 	Saved func(chain.TxID) bool
+	FeeOf FeeOf
 }
 
 // Add puts an entry in the pool, unless its transaction is there or is saved.
@@ -246,9 +249,10 @@ func (p *Pool) Add(e *Entry, final Ledger) error {
 	}
 	p.now = final.Time
 	isReady, err := p.judge(e, final)
+	amount, isCovered := claim(p.pledges.of(e), e, p.isAccepted(e.Origin), final.FeeOf)
 	switch {
 	case err != nil:
-	case !p.pledges.cover(e):
+	case !isCovered:
 		err = ErrPledged
 	case !isReady:
 		err = p.park(e)
@@ -259,7 +263,7 @@ func (p *Pool) Add(e *Entry, final Ledger) error {
 		}
 	}
 	if err == nil {
-		p.pledges.add(e.Purse(), e.Pledge)
+		p.pledges.add(e, amount)
 	}
 	return err
 }
@@ -277,8 +281,8 @@ func (p *Pool) Since(mark uint64) ([]*Entry, uint64) {
 // Sweep brings the pool up to a new block, and shows left each entry that it removes: those that are saved,
 // that have expired, that never can follow their predecessor, and for which stands is false. stands renews an entry's pledge.
 //
-// A client's entry stays though its sender's funds no longer cover all pledges, since a block will save it, if only as failed.
-// Leaders turn it away until those before it have gone, so meanwhile it counts as waste. An offer leaves, and is sent again.
+// A client's entry stays though its sender's funds no longer cover its fee beside the earlier pledges, since a block will save it, if only as failed.
+// Leaders turn it away until those before it have gone, so it counts as waste, once. An offer leaves, and is sent again.
 func (p *Pool) Sweep(final Ledger, stands func(*Entry) bool, left func(e *Entry, saved bool)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -292,11 +296,16 @@ func (p *Pool) Sweep(final Ledger, stands func(*Entry) bool, left func(e *Entry,
 	for _, e := range slices.Concat(p.ready.entries, p.Parked()) {
 		e.saved = final.Saved(e.ID)
 		stays := !e.saved && p.mayBeSaved(e, final, stands)
-		isCovered := stays && p.pledges.cover(e)
-		if !e.saved && !isCovered && e.place != 0 {
+		amount, isCovered := uint64(0), false
+		if stays {
+			amount, isCovered = claim(p.pledges.of(e), e, true, final.FeeOf)
+		}
+		if !e.saved && !isCovered && e.place != 0 && !e.wasted {
+			e.wasted = true
 			wasted++
 		}
 		if isCovered || stays && p.isOfClients() {
+			p.pledges.add(e, amount)
 			p.keep(e, final)
 		} else {
 			left(e, e.saved)
@@ -325,7 +334,6 @@ func (p *Pool) mayBeSaved(e *Entry, final Ledger, stands func(*Entry) bool) bool
 
 // keep carries an entry over a block, and makes it ready if it was only parked for that block.
 func (p *Pool) keep(e *Entry, final Ledger) {
-	p.pledges.add(e.Purse(), e.Pledge)
 	if e.place != 0 {
 		p.regrade(e)
 	} else if isReady, _ := p.judge(e, final); isReady {

@@ -47,15 +47,17 @@ func (t *Tab) Reserve(owner Owner, tx *chain.Tx, backlog bool) error {
 }
 
 // Pledge takes a part of a sender's balance.
-func (t *Tab) Pledge(sender chain.Address, pledge ledger.Pledge) error {
+func (t *Tab) Pledge(tx *chain.Tx, pledge ledger.Pledge, feeOf FeeOf) error {
 	if pledge.Amount == 0 {
 		return nil
 	}
 	t.pool.mutex.RLock()
 	defer t.pool.mutex.RUnlock()
-	if !covers(t.pool.pledges[sender]+t.pledges[sender], pledge) {
+	e := Entry{Tx: tx, Pledge: pledge}
+	amount, isCovered := claim(t.pool.pledges.of(&e)+t.pledges.of(&e), &e, t.pool.isAccepted(t.Origin), feeOf)
+	if !isCovered {
 		return ErrPledged
 	}
-	t.pledges.add(sender, pledge)
+	t.pledges.add(&e, amount)
 	return nil
 }

@@ -126,7 +126,7 @@ func (s Sieve) admit(c *Candidate, pool *mempool.Pool, tab *mempool.Tab) (err er
 	case s.isTooLate(c.Tx):
 		return ErrTooLate
 	default:
-		return tab.Pledge(c.Tx.Purse(), c.Pledge)
+		return tab.Pledge(c.Tx, c.Pledge, s.Gate.Head.FeeOf)
 	}
 }
 

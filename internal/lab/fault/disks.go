@@ -56,6 +56,10 @@ func (d *Devnet) RollbackOver(ctx context.Context, s Selection, meanwhile func()
 	for _, node := range frozen {
 		for _, folder := range d.foldersOf(node) {
 			defer func() { err = errors.Join(err, os.RemoveAll(folder+suffix)) }()
+			// A node that has never started has no folders. Any other's must be there, or this would be a wipe.
+			if node.PID == 0 && (node.Waits || node.Crashes == 0) {
+				err = errors.Join(err, os.MkdirAll(folder, 0o700))
+			}
 			err = errors.Join(err, copyFolder(folder, folder+suffix))
 		}
 	}
@@ -81,10 +85,7 @@ func (d *Devnet) RollbackOver(ctx context.Context, s Selection, meanwhile func()
 
 // copyFolder tries again if a file has gone meanwhile. A signer is not frozen with its node, and finishes the write that it has begun.
 func copyFolder(from, to string) error {
-	// A node that has never started has no folder.
-	try := func() error {
-		return errors.Join(os.MkdirAll(from, 0o700), os.RemoveAll(to), os.CopyFS(to, os.DirFS(from)))
-	}
+	try := func() error { return errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(from))) }
 	if err := try(); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

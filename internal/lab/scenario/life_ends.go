@@ -19,6 +19,7 @@ func (l *life) retireOne() error {
 	if err != nil {
 		return err
 	}
+	l.dismissed = append(l.dismissed, ledger.Record.ID)
 	return l.agree(ledger.Name()+" has its notice", func() (bool, error) {
 		record, err := l.net.Record(l.ctx, ledger.Record.ID)
 		return record.State != provider.StateRunning, err
@@ -105,6 +106,7 @@ func (l *life) reuseSlot() error {
 	if err != nil {
 		return err
 	}
+	l.dismissed = append(l.dismissed, fillers...)
 	if err := l.voteOnEach(fillers, "the fillers have their notice", func(f provider.Lineage) bool { return f.State != provider.StateRunning },
 		func(validator string, id chain.LedgerID) chain.Operation {
 			return provider.Vote.With(provider.Ballot{Validator: validator, Motion: provider.Motion{Retire: &id}})

@@ -42,6 +42,8 @@ type stage struct {
 	ledgers   []netview.Ledger
 	provider  netview.Ledger
 	consumers []netview.Ledger
+	// dismissed are the ledgers that the scenario itself has voted to retire.
+	dismissed []chain.LedgerID
 	// traffic is the honest load, which a scenario may adjust before startLoad.
 	traffic load.Config
 	run     *load.Run
@@ -283,7 +285,7 @@ func (s *stage) atWork(selection fault.Selection, since time.Time) (bool, error)
 		}
 		for _, node := range status.Nodes {
 			selected := len(selection.Ledgers) == 0 || slices.Contains(selection.Ledgers, node.Ledger)
-			if selected && !isAtWork(node, since) {
+			if selected && !s.isAtWork(node, since) {
 				return false, fmt.Errorf("%s of %s: %s", node.Ledger, name, node.Condition())
 			}
 		}
@@ -291,12 +293,12 @@ func (s *stage) atWork(selection fault.Selection, since time.Time) (bool, error)
 	return true, nil
 }
 
-// isAtWork asks of a retired ledger's node only that its end is settled, and that it runs.
-func isAtWork(node supervisor.Node, since time.Time) bool {
+// isAtWork asks of a node whose ledger was retired on purpose only that its end is settled, and that it runs. A filler has no node.
+func (s *stage) isAtWork(node supervisor.Node, since time.Time) bool {
 	switch {
-	case node.Retired:
+	case node.Retired && slices.Contains(s.dismissed, node.LedgerID):
 		return isFiller(node.Ledger) || node.Report != nil && !node.AwaitsEnd
-	case !node.Report.Working():
+	case node.Retired || !node.Report.Working():
 		return false
 	}
 	return !node.Report.Halted && node.Report.Time > chain.TimeOf(since)

@@ -14,13 +14,17 @@ import (
 )
 
 // lapses has one more user hand each honest node two payments a second, and never send one again. They have each of some
-// lifetimes in turn. It returns how many were accepted, and how many of the accepted were not saved.
-func lapses(t *testing.T, x Exam, faults string, lifetimes ...chain.Duration) (accepted, lapsed int) {
+// lifetimes in turn. It returns how many were accepted, how many of those after the first 10 s, and how many were not saved.
+func lapses(t *testing.T, x Exam, faults string, lifetimes ...chain.Duration) (accepted, late, lapsed int) {
+	return lapsesEvery(t, x, time.Second/2, faults, lifetimes...)
+}
+
+func lapsesEvery(t *testing.T, x Exam, pause time.Duration, faults string, lifetimes ...chain.Duration) (accepted, late, lapsed int) {
 	var taken []*order
 	played := must(schedule.Parse(faults))
 	x.beside = func(l *load) {
 		w, c, turn := l.world, l.ledgers[0].chronicle, 0
-		w.every(time.Second/2, func() {
+		w.every(pause, func() {
 			turn++
 			for i, n := range c.nodes {
 				if l.stopped || !n.isAwake() {
@@ -31,6 +35,9 @@ func lapses(t *testing.T, x Exam, faults string, lifetimes ...chain.Duration) (a
 				n.process.takeAtCost([]*order{o}, false, func(answers []engine.Admission) {
 					if answers[0].Err == nil {
 						taken, l.open = append(taken, o), l.open+1
+						if w.now > measuringStart+10*time.Second {
+							late++
+						}
 						w.after(lifetime.Std()+time.Second, func() { l.open-- })
 					}
 				})
@@ -43,7 +50,7 @@ func lapses(t *testing.T, x Exam, faults string, lifetimes ...chain.Duration) (a
 			lapsed++
 		}
 	}
-	return len(taken), lapsed
+	return len(taken), late, lapsed
 }
 
 const floodAndCut = "at 0s for 20s burst quill 4000\nat 5s for 15s cut A C"
@@ -67,10 +74,25 @@ func TestAnOverloadedLedgerSavesWhatItsNodesAccept(t *testing.T) {
 			x := DefaultExam()
 			x.Validators, x.UplinkMbit, x.Scale, x.Cores, x.Rate = c.validators, c.mbit, c.scale, 1, 30
 			for x.Seed = 1; x.Seed <= 2; x.Seed++ {
-				accepted, lapsed := lapses(t, x, "phase full 20s\n"+c.faults, 10*chain.Second)
+				accepted, _, lapsed := lapses(t, x, "phase full 20s\n"+c.faults, 10*chain.Second)
 				require.Positive(t, accepted)
 				require.Zero(t, lapsed, "of %d, with seed %d", accepted, x.Seed)
 			}
+		})
+		// A ledger that has become full refuses lives of 10 s, so only longer ones show what it does from then on.
+		t.Run(name+", longer lives", func(t *testing.T) {
+			t.Parallel()
+			x := DefaultExam()
+			x.Validators, x.UplinkMbit, x.Scale, x.Cores, x.Rate = c.validators, c.mbit, c.scale, 1, 30
+			// The flood wins most races for room, so it takes many tries, and perhaps several seeds, to get a sample.
+			const sample, pause = 10, 110 * time.Millisecond
+			acceptedLate := 0
+			for x.Seed = 1; x.Seed <= 2 || acceptedLate < sample && x.Seed <= 12; x.Seed++ {
+				accepted, late, lapsed := lapsesEvery(t, x, pause, "phase full 20s\n"+c.faults, 15*chain.Second, 20*chain.Second, 30*chain.Second, chain.Minute)
+				require.Zero(t, lapsed, "of %d, with seed %d", accepted, x.Seed)
+				acceptedLate += late
+			}
+			require.GreaterOrEqual(t, acceptedLate, sample)
 		})
 	}
 }
@@ -84,7 +106,7 @@ func onFullLinks() Exam {
 func TestAFullLedgerSavesWhatItAcceptedJustBeforeACut(t *testing.T) {
 	const faults = "phase full 20s\n" + floodAndCut
 	require.Empty(t, firstBreach(t, onFullLinks(), faults, func(x Exam) string {
-		if accepted, lapsed := lapses(t, x, faults, 10*chain.Second); lapsed > 0 {
+		if accepted, _, lapsed := lapses(t, x, faults, 10*chain.Second); lapsed > 0 || accepted == 0 {
 			return fmt.Sprintf("%d of %d expired", lapsed, accepted)
 		}
 		return ""
@@ -101,7 +123,8 @@ func TestAFullLedgerSavesWhatItAcceptsThroughALongCut(t *testing.T) {
 	x := onFullLinks()
 	x.Scale, x.Schedule = 100, must(schedule.Parse(faults))
 	for x.Seed = 1; x.Seed <= 4; x.Seed++ {
-		accepted, lapsed := lapses(t, x, faults, 15*chain.Second, 20*chain.Second, 30*chain.Second)
+		accepted, late, lapsed := lapses(t, x, faults, 15*chain.Second, 20*chain.Second, 30*chain.Second)
+		require.Positive(t, late)
 		require.Greater(t, accepted, 100)
 		require.Zero(t, lapsed, "of %d, with seed %d", accepted, x.Seed)
 	}

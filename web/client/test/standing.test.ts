@@ -118,16 +118,22 @@ test("calls with short deadlines are served while the provider is frozen", async
   ];
   for (const call of calls) {
     // No proof arrives before the deadline of the call that asked for it, so only an earlier call's proof can serve one.
-    let [withinMs, deadline] = [50, Promise.resolve<unknown>(undefined)];
+    let [inFlight, deadline] = [0, Promise.resolve<unknown>(undefined)];
     const client = through(async ({ name, ledger, init, pass }) => {
       if (ledger === 0) return silence(init);
-      return (await Promise.all([pass(), name === "GetStanding" && deadline]))[0];
+      if (name === "GetStanding") return (await Promise.all([pass(), deadline]))[0];
+      inFlight++;
+      return pass().finally(() => inFlight--);
     });
+    // A busy machine needs longer for the rest of the call, so the 100 ms are of ticks at which no node that runs is being asked.
+    const idle100ms = async () => {
+      for (let ticks = 0, end = Date.now() + 2000; ticks < 10 && Date.now() < end; ticks += inFlight === 0 ? 1 : 0) {
+        await sleep(10);
+      }
+    };
     await eventually(`${call} is served`, () => {
-      // A busy machine needs longer for the rest of the call.
-      withinMs = Math.min(2 * withinMs, 2000);
       const caller = new AbortController();
-      deadline = sleep(withinMs).then(() => caller.abort());
+      deadline = idle100ms().then(() => caller.abort());
       return call(client, caller.signal).then(Boolean, () => false);
     });
   }
