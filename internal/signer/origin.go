@@ -41,17 +41,6 @@ func (r *record) hasChanged(stamp disk.Stamp) bool {
 	return changed > written.Add(writeWindow) || r.Number > 0 && changed > written && stamp.Changed.Sub(stamp.Modified) > time.Millisecond
 }
 
-// mayHaveBeenCopied is all that the original of a moved home has to go by. A backup looks the same, so it brings only S7.
-func (r *record) mayHaveBeenCopied(stamp disk.Stamp) bool {
-	if stamp.Read.After(stamp.Modified) {
-		return true
-	}
-	if r.Origin.AtRest { // Nothing has checked its time against the disk's clock.
-		return stamp.Changed.Sub(stamp.Modified) > writeWindow.Std()
-	}
-	return r.hasChanged(stamp)
-}
-
 // traces are what is kept apart from a record, to judge it by. They are read first, or they could be of a later write.
 type traces struct {
 	label, memo []byte

@@ -42,7 +42,8 @@ func (l Ledger) begin(config signer.Config) error {
 	if err != nil || signer.HasRecord(names) {
 		return err
 	}
-	if !signer.MayHaveForgottenLaunch(Folder(l.Home, chain.ProviderID), config.Boot, l.Genesis.ProviderHeight) {
+	// The provider's signer may have yet to start, and to mark its doubt.
+	if !doubtsAtStart(l.Home, chain.ProviderID) && !signer.MayHaveForgottenLaunch(Folder(l.Home, chain.ProviderID), config.Boot, l.Genesis.ProviderHeight) {
 		return vouchAfter(config.Disk, signer.Create(config.Disk, config.PublicKeys()...))
 	}
 	if err := signer.Doubt(config.Disk); err != nil {

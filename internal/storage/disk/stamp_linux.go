@@ -7,17 +7,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// unnoticed is the flag with which reading a file leaves its times alone.
-const unnoticed = unix.O_NOATIME
-
 func (f file) Stamp() (Stamp, error) {
 	var stat unix.Statx_t
-	const wanted = unix.STATX_INO | unix.STATX_BTIME | unix.STATX_MTIME | unix.STATX_CTIME | unix.STATX_NLINK | unix.STATX_ATIME
+	const wanted = unix.STATX_INO | unix.STATX_BTIME | unix.STATX_MTIME | unix.STATX_CTIME | unix.STATX_NLINK
 	if err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, wanted, &stat); err != nil {
 		return Stamp{}, &fs.PathError{Op: "statx", Path: f.Name(), Err: err}
 	}
 	timeOf := func(t unix.StatxTimestamp) time.Time { return time.Unix(t.Sec, int64(t.Nsec)) }
-	stamp := Stamp{Identity{Inode: stat.Ino}, timeOf(stat.Mtime), timeOf(stat.Ctime), uint64(stat.Nlink), timeOf(stat.Atime)}
+	stamp := Stamp{Identity{Inode: stat.Ino}, timeOf(stat.Mtime), timeOf(stat.Ctime), uint64(stat.Nlink)}
 	if stat.Mask&unix.STATX_BTIME != 0 {
 		stamp.Identity.Born = uint64(timeOf(stat.Btime).UnixNano())
 	}
