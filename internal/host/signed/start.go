@@ -2,8 +2,12 @@ package signed
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 
 	"harbor/chain"
@@ -26,7 +30,19 @@ func isUnwatched(h home.Home, id chain.LedgerID) bool {
 		return false
 	}
 	_, isWatched := watched.Load(Folder(h, id))
-	return !isWatched
+	return !isWatched && !slices.Contains(strings.Split(os.Getenv(handedOnName()), "\n"), Folder(h, id))
+}
+
+// handedOnName has the process's id in it, since children inherit the variable but have watched nothing.
+func handedOnName() string { return fmt.Sprint("HARBOR_WATCHED_", os.Getpid()) }
+
+// HandOn lets a program that is about to replace this one, in the same process, trust the records that this one does.
+func HandOn() {
+	var folders []string
+	for folder := range watched.Range {
+		folders = append(folders, folder.(string))
+	}
+	_ = os.Setenv(handedOnName(), strings.Join(folders, "\n")) // Without it the next program only doubts more.
 }
 
 func vouchedPath(h home.Home, id chain.LedgerID) string {

@@ -83,6 +83,14 @@ func TestAnOperatorsWordIsGoodForOneStart(t *testing.T) {
 	require.False(t, trustsItself(t, l))
 }
 
+func TestAnUpgradeInTheSameProcessBringsNoDoubt(t *testing.T) {
+	t.Setenv(handedOnName(), "")
+	l := votedAmong(t, 1, 1, 1, 1)
+	HandOn()
+	restartProcess(l)
+	require.True(t, trustsItself(t, l))
+}
+
 func TestARunningSignerThatIsSureNeedsNoWord(t *testing.T) {
 	l := votedAmong(t, 1, 1, 1, 1)
 	opened, err := l.Open(signer.Config{Keys: []chain.PrivateKey{ownKey}})
@@ -126,6 +134,15 @@ func TestTheOriginalOfALargeValidatorsHomeIsDoubted(t *testing.T) {
 
 func TestTheOriginalOfAHomeThatWasCopiedUnderItsSupervisorIsDoubted(t *testing.T) {
 	l := votedAmong(t, 1, 1, 1, 1)
+	require.NoError(t, os.CopyFS(t.TempDir(), os.DirFS(Folder(l.Home, chain.ProviderID))))
+	isTrusted := trustsItself(t, l)
+	knownbug.Expect(t, "old-home-without-reboot-forks", func(t require.TestingT) { require.False(t, isTrusted) })
+}
+
+func TestTheOriginalOfAHomeThatWasCopiedBeforeItsFirstStartIsDoubted(t *testing.T) {
+	l := votedAmong(t, 1, 1, 1, 1)
+	require.NoError(t, l.ConfirmMove())
+	restartProcess(l)
 	require.NoError(t, os.CopyFS(t.TempDir(), os.DirFS(Folder(l.Home, chain.ProviderID))))
 	isTrusted := trustsItself(t, l)
 	knownbug.Expect(t, "old-home-without-reboot-forks", func(t require.TestingT) { require.False(t, isTrusted) })
