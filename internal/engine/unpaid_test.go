@@ -15,6 +15,7 @@ import (
 	"harbor/internal/crosschain/consumer"
 	"harbor/internal/engine"
 	"harbor/internal/genesis/firststate"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
@@ -238,4 +239,15 @@ func TestBidsThatWaitForTheirSendersFundsLeashOthersOnlyBriefly(t *testing.T) {
 	c.reach(8)
 	require.Positive(t, entry.Status().PoolTxs)
 	entry.take(c.signedBy("alice", 300, paying(1))...)
+}
+
+// The funds are exactly the fees, and each amount is a small multiple of one. So the amounts that a leader allows for leave next to nothing for more fees.
+func TestAcceptedBidsAreSavedThoughTheFundsBarelyPayTheirFees(t *testing.T) {
+	const count = 6000
+	c, _ := outbid(t, count, 99, count)
+	saved := 0
+	for height := uint64(5); height <= 66; height++ {
+		saved += c.txsIn(height)
+	}
+	knownbug.Expect(t, "small-bids-outlast-their-life", func(t require.TestingT) { require.Equal(t, count, saved) })
 }
