@@ -79,8 +79,8 @@ have answered it. If too few of them can, this command ends the wait. Run it onl
 the ` + group + ` before you copied its home, and the original has not run since and never will.
 After restoring a backup, wait instead: signing from an old record can fork a ledger.
 
-If several validators restart together while another stays down, they wait in the same way. Run this
-command if your disk was not rolled back, and no copy of this home has run. It holds for one start.
+If most validators' machines restart while another validator stays down, they wait in the same way,
+since their disks may have been rolled back. Run this command if yours was not.
 
 --forget is the last resort for a ledger that cannot go on otherwise, because its record is lost
 or its newest blocks are gone everywhere. The validator then signs there as if it never had.

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/internal/host/child"
-	"harbor/internal/host/signed"
 	"harbor/internal/host/supervisor"
 )
 
@@ -122,7 +121,6 @@ func (p *program) runValidator(ctx context.Context, h *host, supervised, held bo
 			return nil //nolint:nilerr // The operator has stopped the validator meanwhile, which is no failure.
 		}
 		// The new program takes over this process, so that a terminal or systemd goes on owning it.
-		signed.HandOn()
 		err := syscall.Exec(self, append([]string{self}, os.Args[1:]...), os.Environ())
 		log.Error("the installed program did not start, so this one goes on", "program", self, "cause", err)
 	}

@@ -6,8 +6,9 @@ Found by an independent tester (a model).
 
 **Cause.** The signer [marks a linked record as a copy](bug-linked-backup-forks.md) when it replaces that file. After a move it never sees that file again, so the backup is the original of a moved home.
 
-**Fix.** [Every start of a supervisor now brings rule R10](every-start-is-doubted.md), so the two wait for the fourth. A first fix went by the file's times of reading and of change.
+**Fix.** The move reads that file, and linking or deleting a name changes it. [Either now brings rule R10](originals-and-rollbacks.md), so the two wait for the fourth.
+We had first rejected the time of change, since a `chown` would stop a lone validator. Under R10 it costs that one 4 s.
 
-**Test.** `TestANewProcessDoubtsItsRecordWhateverTheDiskShows` restores a linked backup.
+**Tests.** `TestALinkedBackupFromBeforeAMoveIsUnsure`, and `TestARecordAtRestThatHasBeenChangedIsUnsure` for disks that keep no times of reading. There, only a change over 5 s after the stop shows.
 
-**Cost.** That of the rule.
+**Cost.** Validators that are all backed up while stopped need each other, or `validator moved`, at their next start.

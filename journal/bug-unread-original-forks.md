@@ -1,15 +1,15 @@
-# A home that was moved without a trace forked a ledger
+# A home that was moved without a trace forks a ledger
 
-Found by an independent tester (a model).
+Found by an independent tester (a model). **This bug is open.**
 
 **How it showed.** Two of four stopped homes were moved and ran on. Their originals were later started beside a laggard, while the fourth was down. A verified balance was 0 after a saved payment of 777.
 The move was made by restic, through a read-only mount, or by `tar --atime-preserve=system`. A plain `cp -a` forked too if a backup was later put over the original.
 
 **Cause.** The signer noticed a copy by its record's time of reading. Linux keeps none for the first three, and the restore wiped it.
 
-**Fix.** The signer [doubts its record at every start of its process](every-start-is-doubted.md). On real processes, the originals now wait after the read-only mount, `tar` and the restore. restic was not run again.
-[Three narrower cases stay open](bug-old-home-without-reboot-forks.md).
+**The attempt.** [Doubting the record at every start](every-start-is-doubted.md) made the originals wait after the read-only mount, `tar` and the restore. It also stopped a ledger after two crashes beside one outage, so it was taken out.
+That entry shows why no rule avoids both.
 
-**Test.** `TestANewProcessDoubtsItsRecordWhateverTheDiskShows`.
+**Not tried.** The restore over the original could be caught, since it writes a resting record long after its file was made.
 
-**Cost.** Two of four that restart at once while a third is down wait for it or for an operator.
+**Test.** `bugs/run unread-original-forks` is expected to fail.

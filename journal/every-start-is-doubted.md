@@ -1,6 +1,19 @@
-# Every start of a supervisor is doubted
+# Doubting every start of a supervisor, and why it was taken out
 
-## The choice
+Two designs were built against the originals of moved homes. This one is f15ac503 and 7660e9f7, and **it lost** to [the record's time of reading](originals-and-rollbacks.md). The later sections describe it as it was.
+
+| On real processes | Time of reading | Every start is doubted |
+| --- | --- | --- |
+| Originals that were copied with `cp -a` | Wait | Wait, unless the start is one of three kinds that are spared |
+| Originals that were copied without a trace | **Fork** | Wait, with the same exceptions |
+| Two of four restart, and one is down | Go on, unless their homes were read | **Wait for an operator** |
+| All restart, and one has a bad key | Go on | **Wait for an operator** |
+| Older fault tests that had to change | One | Four |
+
+The fork takes several operators who each start a home that they have moved, against the manual, while the holders of later blocks are down. The wait takes only two crashes beside one outage, with three quarters of the power up, which the first promise covers.
+It would also make `validator moved` a habit, and that command is just what switches the doubt off. So the fork stays [an open bug](bug-unread-original-forks.md). No rule mends both, as the argument below shows.
+
+## The design
 
 A signer [went by its record's times of reading and of change](originals-and-rollbacks.md) to notice that it had been copied. That was wrong both ways: [copies left no trace](bug-unread-original-forks.md), and [searches left one](bug-sound-homes-wait.md).
 

@@ -1,7 +1,5 @@
 # What an old home can still go by when its machine has not rebooted
 
-The first of the two traces below is no longer used: [every start is doubted](every-start-is-doubted.md) instead. The memo stays.
-
 ## The problem
 
 [Rule R10](rebooted-validators.md) needs a reboot, and [R9](forgotten-votes.md) a witness. The original of a moved home has neither, and nor has a file system that was rolled back on a running machine. Both look like a plain restart.
@@ -36,4 +34,4 @@ A record that equals it is the newest, whatever has happened to the file's times
 - Two more system calls for each write of a record, and no flush. Their time was not measured.
 - One link in `/dev/shm` for each ledger, until the next reboot. The systemd units no longer set `RemoveIPC`, which would delete it at each stop.
 
-[Some old homes still go unnoticed](bug-old-home-without-reboot-forks.md).
+[Some old homes still leave no trace](bug-old-home-without-reboot-forks.md).

@@ -56,9 +56,6 @@ func TestAKeyPreparedBesideAWrongOneIsWrittenBack(t *testing.T) {
 	right := readText(first)
 	s.run("harbor devnet down")
 	flipKey(t, first)
-	// All restart, and v1 will be unable to answer the others.
-	s.run("harbor validator moved v0")
-	s.run("harbor validator moved v2")
 	s.runValidators()
 	awaitWrongKey := func() {
 		eventually(t, "the node reports a wrong key", func() bool {

@@ -132,7 +132,7 @@ func TestTwoHomesThatAreRestoredInPlaceDoNotOutvoteASavedBlock(t *testing.T) {
 	stop(west, south, east)
 	south.sh("cp -a home backup")
 	east.sh("tar -cf backup.tar home")
-	// For all that the two know, copies have signed with west. The backups do not hold this word.
+	// For all that the two know, those copies have signed with west. The backups do not hold this word.
 	south.run("harbor validator moved")
 	east.run("harbor validator moved")
 

@@ -223,13 +223,6 @@ func TestAValidatorThatLostItsSigningKeyGetsAnother(t *testing.T) {
 	eventually(t, "the node says what it lacks", func() bool {
 		return strings.Contains(readText(devnet.LogPath(s.home, "v1")), "WRONG SIGNING KEY")
 	})
-	// All have restarted, and without its key v1 cannot tell the others that it holds no later block.
-	eventually(t, "the others say whom they wait for", func() bool {
-		output, _ := s.try("harbor validator status v0 --json")
-		return strings.Contains(output, "may hold later blocks (v1)")
-	})
-	s.run("harbor validator moved v0")
-	s.run("harbor validator moved v2")
 	rotated := ask[struct{ Height uint64 }](s, "harbor validator rotate-key v1 --force").Height
 	eventually(t, "v1's own node has the rotation", func() bool {
 		status, err := devnet.Control(s.home, "v1").Status(t.Context())

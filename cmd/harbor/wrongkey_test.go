@@ -31,9 +31,6 @@ func TestAValidatorWithTheWrongSigningKeyIsToldEverywhere(t *testing.T) {
 	for _, name := range []string{"v1", "v4"} {
 		flipKey(t, devnet.ValidatorHome(s.home, name).Path("signing", "1.key"))
 	}
-	// All restart, and v1 will be unable to answer the others.
-	s.run("harbor validator moved v0")
-	s.run("harbor validator moved v2")
 	s.runValidators()
 
 	for _, name := range []string{"v1", "v4"} {

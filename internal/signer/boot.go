@@ -12,6 +12,7 @@ import (
 
 // A disk that was rolled back whole looks sound, but its machine has booted since. So an empty file beside the record
 // names the last boot in which that was known to be the newest. After any other boot the signer is unsure (S7).
+// A record that may have been copied gets the mark of an unknown boot.
 const (
 	bootPrefix  = "boot-"
 	unknownBoot = "unknown"
@@ -33,6 +34,9 @@ func IsUnmarked(folder, boot string) bool {
 
 // IsUnsure reports whether S7 applies to the record in a folder, which a signer may have open.
 func IsUnsure(folder, boot string) bool {
+	if found, _, err := peek(folder); err == nil && found.isUnsure {
+		return true
+	}
 	return IsUnmarked(folder, boot) || slices.ContainsFunc(namesIn(folder), isOfAnotherBoot(boot))
 }
 
@@ -85,7 +89,7 @@ func (s *Signer) checkBoot(found *state) error {
 		return err
 	}
 	found.doubtedThrough = doubtedThrough(names)
-	if found.isUnsure = s.config.Doubted || slices.ContainsFunc(names, isOfAnotherBoot(s.config.Boot)); !found.isUnsure {
+	if found.isUnsure = found.isUnsure || s.config.Unmarked || slices.ContainsFunc(names, isOfAnotherBoot(s.config.Boot)); !found.isUnsure {
 		s.noteSure()
 		return nil
 	}

@@ -26,8 +26,8 @@ type Config struct {
 	Retired func() bool
 	// Boot names the present boot of the machine, or is empty if the system does not tell.
 	Boot string
-	// Doubted makes S7 apply, whatever boot the record names.
-	Doubted bool
+	// Unmarked is what IsUnmarked says of the record. S7 then applies too.
+	Unmarked bool
 	// Now is the clock that stamps the disk's files. The default is time.Now.
 	Now func() time.Time
 }

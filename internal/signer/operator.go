@@ -35,21 +35,6 @@ func MayNeed(folder string, key chain.PublicKey) bool {
 	return err != nil || found.trust.set == nil || consensus.Seats(found.trust.set, []chain.PublicKey{key})
 }
 
-// CanAffordDoubt is false without a record in a folder, and if R10 would keep its validator waiting whenever a single other is down
-// that the ledger can do without. The two then make a quorum, so the rest are too few to vouch.
-func CanAffordDoubt(folder string) bool {
-	found, _, err := peek(folder)
-	if err != nil || found.trust.set == nil {
-		return err == nil
-	}
-	set := found.trust.set
-	isOwn := func(v chain.Validator) bool { return slices.Contains(found.keys.Known, v.Key) }
-	own := slices.IndexFunc(set.Members(), isOwn)
-	return own < 0 || !slices.ContainsFunc(set.Members(), func(other chain.Validator) bool {
-		return !isOwn(other) && set.IsQuorum(set.Power()-other.Power) && set.IsQuorum(set.Members()[own].Power+other.Power)
-	})
-}
-
 func peek(folder string) (*state, record, error) {
 	_, unmarked := os.Stat(filepath.Join(folder, waitingMark))
 	kept := traces{disk.PeekLabel(folder), disk.PeekMemo(folder), unmarked == nil}

@@ -41,6 +41,11 @@ func (r *record) hasChanged(stamp disk.Stamp) bool {
 	return changed > written.Add(writeWindow) || r.Number > 0 && changed > written && stamp.Changed.Sub(stamp.Modified) > time.Millisecond
 }
 
+// mayHaveBeenCopied is all that the original of a moved home has to go by. A backup looks the same, so it brings only S7.
+func (r *record) mayHaveBeenCopied(stamp disk.Stamp) bool {
+	return stamp.Read.After(stamp.Modified) || !r.Origin.AtRest && r.hasChanged(stamp)
+}
+
 // traces are what is kept apart from a record, to judge it by. They are read first, or they could be of a later write.
 type traces struct {
 	label, memo []byte

@@ -78,10 +78,18 @@ func openRecord(folder disk.FS, now func() time.Time, isNew bool) (*recordFile, 
 	if err != nil {
 		return nil, nil, fmt.Errorf("reading the signer's record: %w", err)
 	}
+	if found.isUnsure && !slices.Contains(names, waitingMark) {
+		_ = Doubt(folder) // The next write takes away the signs. On a full disk the doubt lasts only for this start.
+	}
 	return f, found, nil
 }
 
 func readRecord(file disk.File, t traces) (found *state, _ record, _ error) {
+	// This comes first, since reading the file changes it.
+	stamp, err := disk.StampOf(file)
+	if err != nil {
+		return nil, record{}, err
+	}
 	var newest *record
 	for _, at := range recordPlaces {
 		copies, err := at.read(file)
@@ -105,14 +113,11 @@ func readRecord(file disk.File, t traces) (found *state, _ record, _ error) {
 	// Each start judges its own keys.
 	found.Status, found.keys.Known = newest.Status, newest.Keys.Known
 	found.Lost = found.Lost && !newest.Keys.Brought
-	stamp, err := disk.StampOf(file)
-	if err != nil {
-		return nil, record{}, err
-	}
 	if newest.mayBeOld(stamp, t) {
 		// An operator's word on this copying says nothing of a doubt that the original was already under.
 		found.Lost, found.Copied = true, !found.Lost && !t.wasUnsure
 	}
+	found.isUnsure = !found.Lost && newest.mayHaveBeenCopied(stamp)
 	found.trust = readTrust(file)
 	return found, *newest, nil
 }

@@ -56,6 +56,6 @@ func (r *Recovery) rebootProblem(h *height.Height) string {
 	if len(awaited) == 0 || r.Seat.EndedBy(h.Parent.Height) || !r.Seat.TakesPart(h) && !r.Seat.Retired() {
 		return ""
 	}
-	return "most validators have restarted together, and none can tell whether its disk is the newest; this one waits for those who may hold later blocks (" +
+	return "most validators' machines have restarted, or their stopped homes have been copied, so their disks may not be the newest; this one waits for those who may hold later blocks (" +
 		strings.Join(awaited, ", ") + "); if this disk was not rolled back, and no copy of it has run, `harbor validator moved` ends the wait"
 }

@@ -42,8 +42,7 @@ func (l Ledger) begin(config signer.Config) error {
 	if err != nil || signer.HasRecord(names) {
 		return err
 	}
-	// The provider's signer may have yet to start, and to mark its doubt.
-	if !doubtsAtStart(l.Home, chain.ProviderID) && !signer.MayHaveForgottenLaunch(Folder(l.Home, chain.ProviderID), config.Boot, l.Genesis.ProviderHeight) {
+	if !signer.MayHaveForgottenLaunch(Folder(l.Home, chain.ProviderID), config.Boot, l.Genesis.ProviderHeight) {
 		return vouchAfter(config.Disk, signer.Create(config.Disk, config.PublicKeys()...))
 	}
 	if err := signer.Doubt(config.Disk); err != nil {

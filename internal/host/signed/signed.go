@@ -61,14 +61,8 @@ func (l Ledger) open(config signer.Config) (*Signer, error) {
 		err = olderRelease{l, folder}.handOver()
 	}
 	if err == nil {
-		config.Doubted = signer.IsUnmarked(Folder(l.Home, l.Genesis.Ledger), config.Boot) || doubtsAtStart(l.Home, l.Genesis.Ledger)
+		config.Unmarked = signer.IsUnmarked(Folder(l.Home, l.Genesis.Ledger), config.Boot)
 		opened.session, err = signer.Open(config)
-	}
-	// A full disk may have taken no mark of the doubt. The next opening then has it anew.
-	if err == nil && (!config.Doubted || opened.Status().Lost || signer.IsUnsure(Folder(l.Home, l.Genesis.Ledger), config.Boot)) {
-		if err = l.watch(folder); err != nil {
-			err = errors.Join(err, opened.session.Close())
-		}
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("the signer cannot use %s: %w", Folder(l.Home, l.Genesis.Ledger), err), folder.Close())
@@ -105,11 +99,10 @@ func Begin(h home.Home, id chain.LedgerID, key chain.PublicKey) error {
 
 // IsCopy reports whether ConfirmMove would change anything.
 func (l Ledger) IsCopy() bool {
-	id := l.Genesis.Ledger
-	return l.IsNoOriginal() || signer.IsUnsure(Folder(l.Home, id), presentBoot()) || doubtsAtStart(l.Home, id) && !Inspect(l.Home, id).Lost && !l.isInUse()
+	return l.IsNoOriginal() || signer.IsUnsure(Folder(l.Home, l.Genesis.Ledger), presentBoot())
 }
 
-// IsNoOriginal is IsCopy without the doubts that a restart leaves.
+// IsNoOriginal is IsCopy without the doubts that a reboot or a backup leaves.
 func (l Ledger) IsNoOriginal() bool {
 	return Inspect(l.Home, l.Genesis.Ledger).Copied || l.isOlderCopy()
 }
@@ -140,16 +133,12 @@ func (l Ledger) Forget() error {
 	return change(l.Home, l.Genesis.Ledger, func(folder disk.FS) error { return vouchAfter(folder, signer.Forget(folder)) })
 }
 
-// vouchAfter spares the next start in the present boot its doubt, unless the change that made the record the newest has failed.
+// vouchAfter marks the present boot, unless the change that made the record the newest has failed.
 func vouchAfter(folder disk.FS, failure error) error {
 	if failure != nil {
 		return failure
 	}
-	mark, err := folder.Open(vouchedName)
-	if err != nil {
-		return err
-	}
-	return errors.Join(mark.Close(), signer.Vouch(folder, presentBoot()))
+	return signer.Vouch(folder, presentBoot())
 }
 
 func change(h home.Home, id chain.LedgerID, apply func(disk.FS) error) error {

@@ -7,14 +7,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// unnoticed is the flag with which reading a file leaves its times alone.
+const unnoticed = unix.O_NOATIME
+
 func (f file) Stamp() (Stamp, error) {
 	var stat unix.Statx_t
-	const wanted = unix.STATX_INO | unix.STATX_BTIME | unix.STATX_MTIME | unix.STATX_CTIME | unix.STATX_NLINK
+	const wanted = unix.STATX_INO | unix.STATX_BTIME | unix.STATX_MTIME | unix.STATX_CTIME | unix.STATX_NLINK | unix.STATX_ATIME
 	if err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, wanted, &stat); err != nil {
 		return Stamp{}, &fs.PathError{Op: "statx", Path: f.Name(), Err: err}
 	}
 	timeOf := func(t unix.StatxTimestamp) time.Time { return time.Unix(t.Sec, int64(t.Nsec)) }
-	stamp := Stamp{Identity{Inode: stat.Ino}, timeOf(stat.Mtime), timeOf(stat.Ctime), uint64(stat.Nlink)}
+	stamp := Stamp{Identity{Inode: stat.Ino}, timeOf(stat.Mtime), timeOf(stat.Ctime), uint64(stat.Nlink), timeOf(stat.Atime)}
 	if stat.Mask&unix.STATX_BTIME != 0 {
 		stamp.Identity.Born = uint64(timeOf(stat.Btime).UnixNano())
 	}

@@ -9,10 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Only Linux can read a file unnoticed, so elsewhere Stamp.Read would say nothing, and is left out.
+const unnoticed = 0
+
 func (f file) Stamp() (Stamp, error) {
 	var stat unix.Stat_t
 	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
 		return Stamp{}, &fs.PathError{Op: "fstat", Path: f.Name(), Err: err}
 	}
-	return Stamp{Identity{stat.Ino, uint64(stat.Btim.Nano())}, time.Unix(stat.Mtim.Unix()), time.Unix(stat.Ctim.Unix()), uint64(stat.Nlink)}, nil
+	return Stamp{Identity{stat.Ino, uint64(stat.Btim.Nano())}, time.Unix(stat.Mtim.Unix()), time.Unix(stat.Ctim.Unix()), uint64(stat.Nlink), time.Time{}}, nil
 }
