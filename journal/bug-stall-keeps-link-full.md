@@ -21,9 +21,8 @@ A count of all messages showed that 60% of the link carried certificates of skip
 
 The script looks every 15 s. Blocks came again within 35 s of the restart.
 
-**Test.** `TestValidatorsBehindOneLinkRegainTheirPaceAfterItHasStoodStill` runs 4 to 52 engines behind one queue of 1.5 times their need. With the rules switched off, the case of 13 fails, and those of 4 and 20 do not. The other two causes have their own tests.
+**Test.** `TestValidatorsBehindOneLinkRegainTheirPaceAfterItHasStoodStill` runs 4 to 52 engines behind one queue of 1.5 times their need. Its model shows every path as stalled, so that need includes constant searches for carriers, and is 1.5 to 1.7 times the true one. It also passed a run with the true need. With the rules switched off, the case of 13 fails, and those of 4 and 20 do not. The other two causes have their own tests.
 
 **What remains.** The link is still full for 15 to 30 s while 1,326 handshakes pass, with TCP's repeats of them. Handshakes are not paced.
 
-And the script's set-up still fails often: in five of the last nine runs, which were all four at 7.2 Mbit/s and one of two at 10.5, the narrowing of the link cost 11 to 18 blocks of the next 20. A count shows why. A leader's part is a little late,
-everyone asks four peers for it, and their answers make the round fail. The questions then die down as they should. That first wave of [searches for a carrier](../docs/peer-protocol.md#a-way-round-a-cut) is not yet bounded.
+And the script's set-up still fails often: in five of the last nine runs, which were all four at 7.2 Mbit/s and one of two at 10.5, the narrowing of the link cost 11 to 18 blocks of the next 20. That is [an open bug](bug-pause-on-shared-link-costs-blocks.md).

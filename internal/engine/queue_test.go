@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/internal/knownbug"
 	"harbor/internal/p2p/wire"
 )
 
@@ -96,4 +97,25 @@ func TestPastCutsDoNotLengthenTheWaitForAFrozenLeader(t *testing.T) {
 			require.Less(t, s.now-since, 2*time.Second, "after a calm of %v", calm)
 		}
 	}
+}
+
+func TestAShortPauseOnASharedLinkCostsFewBlocks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a large set on one goroutine")
+	}
+	t.Parallel()
+	s := &sharedLink{cluster: newCluster(t, 31), rate: 1 << 30}
+	s.slow = true
+	s.carry(7 * time.Second)
+	s.bytes = 0
+	require.EqualValues(t, 3, s.carry(3*time.Second))
+	need := s.bytes / 3
+
+	s.rate = 0
+	s.carry(400 * time.Millisecond)
+	s.rate = need * 3 / 2
+	blocks := s.carry(10 * time.Second)
+	knownbug.Expect(t, "pause-on-shared-link-costs-blocks", func(t require.TestingT) {
+		require.GreaterOrEqual(t, blocks, uint64(8))
+	})
 }
