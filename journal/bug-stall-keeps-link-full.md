@@ -19,6 +19,8 @@ A count of all messages showed that 60% of the link carried certificates of skip
 | The same, after a cut of 15 s | 34 s |
 | All cures, at 10.5; all restart | 33 s |
 
+After the fixes for [old cuts](bug-old-cut-lengthens-waits.md) and [cut handshakes](bug-cut-handshake-hangs.md), the last row took 48 and 49 s, against 32 s in one run without them. That was not traced. To clear late answers only after a block that is final within the interval gave 49 s too, and was not kept.
+
 The script looks every 15 s. Blocks came again within 35 s of the restart.
 
 **Test.** `TestValidatorsBehindOneLinkRegainTheirPaceAfterItHasStoodStill` runs 4 to 52 engines behind one queue of 1.5 times their need. Its model shows every path as stalled, so that need includes constant searches for carriers, and is 1.5 to 1.7 times the true one. It also passed a run with the true need. With the rules switched off, the case of 13 fails, and those of 4 and 20 do not. The other two causes have their own tests.
