@@ -243,6 +243,9 @@ func TestBidsThatWaitForTheirSendersFundsLeashOthersOnlyBriefly(t *testing.T) {
 
 // The funds are exactly the fees, and each amount is a small multiple of one. So the amounts that a leader allows for leave next to nothing for more fees.
 func TestAcceptedBidsAreSavedThoughTheFundsBarelyPayTheirFees(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs 6,000 transactions for 60 blocks")
+	}
 	const count = 6000
 	c, _ := outbid(t, count, 99, count)
 	saved := 0
