@@ -7,6 +7,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/peerset"
+	"harbor/internal/signer/shift"
 )
 
 // A company is what one of a validator's several hosts has heard from the other validators. It counts time in beats, so
@@ -31,10 +32,11 @@ func (w *Watcher) OnReply(p *peerset.Peer) {
 	}
 }
 
-// hasNewCompany takes the validator that spoke last. Any message will do while blocks show that this host's votes arrive.
-// Otherwise it may hear and not be heard, so only an answer counts.
+// hasNewCompany takes the validator that spoke last. This host may hear and not be heard, which blocks show two turns late, so only
+// an answer counts. Where that would take too long, any message will do while blocks show that this host's votes arrive.
 func (w *Watcher) hasNewCompany(h *height.Height, last *peerset.Peer) bool {
-	if h.Self >= 0 && (h.IsAbsent(h.Self) || w.Uptime() > h.Due+w.Pace.Patience()) {
+	answersInTime := w.Peers.RoundTrip(last) < (lonelyAfterBeats-asksAfterBeats-1)*shift.BeatEvery
+	if h.Self >= 0 && (answersInTime || h.IsAbsent(h.Self) || w.Uptime() > h.Due+w.Pace.Patience()) {
 		return w.company.repliedAt > w.company.heardAt
 	}
 	return last.HeardAt > w.company.heardAt
