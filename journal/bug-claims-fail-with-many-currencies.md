@@ -9,7 +9,7 @@ Near 6,000 every claim would fail, for good.
 
 **The attempt.** Under version 6 of the rules the provider counted the ledgers that start and are no successors, and from 2,048 on refused such a launch. Its tests passed, and a claim could read twice that many.
 The count changed every state root, and two simulated tests then failed: `TestAStandbyTakesOverFromAPrimaryThatHearsAndIsNotHeard`, and `TestAnOverloadedLedgerSavesWhatItsNodesAccept` with links never measured.
-The count has no part in either, so they are probably faults of the engine that other hashes bring out. They were not traced. The attempt was undone for lack of time, and both faults are still to be found.
+The count has no part in either, and other seeds bring out both without it. [The first](bug-mute-host-noticed-late.md) has since been fixed, and [the second](bug-backlog-passed-by-on-thin-links.md) is open. The attempt was undone for lack of time.
 
 **Test.** `TestAClaimCanReadAnyNumberOfCurrencies` is expected to fail.
 

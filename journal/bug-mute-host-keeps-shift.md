@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** `Watcher.SeekCompany` counted any message as company.
 
-**Fix.** While the newest block lists the validator as absent, or the next is overdue, only an answer to a question counts. Counting only answers at all times would be a second or two quicker, but every healthy host would then ask twice a second for ever.
+**Fix.** While the newest block lists the validator as absent, or the next is overdue, only an answer to a question counts. Counting only answers at all times would be a second or two quicker, but every healthy host would then ask twice a second for ever. That [proved necessary](bug-mute-host-noticed-late.md).
 
 **Test.** `TestAStandbyTakesOverFromAPrimaryThatHearsAndIsNotHeard`, with and without a ledger that needs that vote. Without the fix the standby never votes, since a simulated link that only loses messages does not time out.
 
