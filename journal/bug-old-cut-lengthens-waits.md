@@ -12,4 +12,4 @@ That goes by the time of the question. By that of the answer, a queue of over 7 
 **Tests.** `TestPastCutsDoNotLengthenTheWaitForAFrozenLeader` and `TestLateAnswersAgreeOnlyIfTheSecondQuestionFollowsTheFirstAnswer`. Both failed before.
 In the tester's script the longest wait is 1.1 to 1.5 s, in two tries with 45 s between the cuts and three with 5 s. Its control gives 1.1 s.
 
-**Cost.** A queue that returns after a timely block must be measured afresh. Two cuts with no timely block between them still count as one queue.
+**Cost.** 52 validators that restart behind one link [have their pace again](bug-stall-keeps-link-full.md) after 48 s, where it was 32 s, in a script that looks every 15 s. A queue that returns after a timely block must be measured afresh. Two cuts with no timely block between them still count as one queue.

@@ -19,7 +19,7 @@ A count of all messages showed that 60% of the link carried certificates of skip
 | The same, after a cut of 15 s | 34 s |
 | All cures, at 10.5; all restart | 33 s |
 
-After the fixes for [old cuts](bug-old-cut-lengthens-waits.md) and [cut handshakes](bug-cut-handshake-hangs.md), the last row took 48 and 49 s, against 32 s in one run without them. That was not traced. To clear late answers only after a block that is final within the interval gave 49 s too, and was not kept.
+After the fixes for [old cuts](bug-old-cut-lengthens-waits.md) and [cut handshakes](bug-cut-handshake-hangs.md), the last row took 48 and 49 s, against 32 and 30 s without them. With only the fix for handshakes it took 33 s, so forgetting late answers seems to cost that. Which of its two rules does so was not traced. To clear late answers only after a block that is final within the interval gave 49 s too, and was not kept.
 
 The script looks every 15 s. Blocks came again within 35 s of the restart.
 
