@@ -11,4 +11,4 @@ Found by an independent tester (a model). It was a regression of [going by times
 **What stays.** A read still counts, since nothing tells a search or a backup from the copy that moves a home. That includes a backup while the ledger stands still, if the validator is then killed. The manual now says so.
 [A rule without such signs](every-start-is-doubted.md) was built, and made the two wait even if nothing had touched their homes.
 
-**Test.** `TestANewModeLongAfterACleanStopIsNoSignOfACopy` failed without the fix.
+**Test.** `TestANewModeLongAfterACleanStopIsNoSignOfACopy` failed without the fix. It replaces a test that demanded the opposite.

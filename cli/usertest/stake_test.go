@@ -153,7 +153,7 @@ func TestAJailedValidatorReturnsWhenUnjailed(t *testing.T) {
 
 func TestStatusSucceedsWhateverIsHaltedOrDown(t *testing.T) {
 	t.Parallel()
-	sh := startDevnet(t, "--consumers 1 --set trust_period=8s")
+	sh := startDevnet(t, "--consumers 1 --set trust_period=8s --set maturity_period=4s")
 	becomes := func(ledger, state string) {
 		sh.await(ledger+" is "+state, func() bool { return sh.status(ledger)["state"] == state })
 	}
@@ -170,6 +170,11 @@ func TestStatusSucceedsWhateverIsHaltedOrDown(t *testing.T) {
 	sh.control(supervisor.Control.Hold, "provider")
 	becomes("quill", "halted")
 	require.Equal(t, "stalled", sh.status("provider")["state"])
+	// For half a maturity period a halted ledger's word is enough.
+	sh.await("only the provider can say", func() bool {
+		_, _, err := sh.try("balance bob --ledger 1")
+		return err != nil
+	})
 	sh.refuse("ask for ledger 1", "balance bob --ledger quill")
 	sh.refuse("halted", "pay --ledger 1 --from alice --to bob --amount 1")
 	sh.refuse("may have been undone", "balance bob --ledger 1")

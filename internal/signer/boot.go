@@ -2,9 +2,12 @@ package signer
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"harbor/chain"
 	"harbor/internal/storage/disk"
@@ -26,10 +29,18 @@ func isOfAnotherBoot(boot string) func(name string) bool {
 }
 
 // IsUnmarked reports whether the record in a folder names no boot, where the system has one. Release 0.4.0 left it so,
-// and its disk looks the same however often it is rolled back.
+// and then only a write since the machine started shows that it is of this boot.
 func IsUnmarked(folder, boot string) bool {
-	names := namesIn(folder)
-	return boot != "" && HasRecord(names) && !slices.ContainsFunc(names, isOfAnotherBoot(""))
+	record, err := os.Stat(filepath.Join(folder, recordName))
+	return boot != "" && err == nil && !record.ModTime().After(bootedAt()) && !slices.ContainsFunc(namesIn(folder), isOfAnotherBoot(""))
+}
+
+// bootedAt is the present if the system does not say.
+func bootedAt() time.Time {
+	var seconds float64
+	text, _ := os.ReadFile("/proc/uptime")
+	_, _ = fmt.Sscan(string(text), &seconds)
+	return time.Now().Add(-time.Duration(seconds * float64(time.Second)))
 }
 
 // IsUnsure reports whether S7 applies to the record in a folder, which a signer may have open.

@@ -137,16 +137,6 @@ func TestAFileSystemThatIsRolledBackUnderANewContainerIsDoubted(t *testing.T) {
 	knownbug.Expect(t, "old-home-without-reboot-forks", func(t require.TestingT) { require.False(t, isTrusted) })
 }
 
-// Where no times of reading are kept, the link still shows.
-func TestARecordAtRestThatHasBeenChangedIsUnsure(t *testing.T) {
-	b, folder := newBench(t)
-	require.NoError(t, b.Close())
-	b.now = b.now.Add(time.Minute)
-	folder.Overwrite(folder.Clone(), true)
-	require.False(t, b.trustsItself())
-	require.False(t, b.Status().Lost)
-}
-
 func TestANewModeLongAfterACleanStopIsNoSignOfACopy(t *testing.T) {
 	b, record := onRealDisk(t)
 	require.NoError(t, b.Close())

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,7 +96,7 @@ func TestARecordThatNoSignerHasOpenedSinceACommandIsUnsureAfterAReboot(t *testin
 	}
 }
 
-func TestARecordThatNamesNoBootIsUnsure(t *testing.T) {
+func TestARecordThatNamesNoBootIsUnsureUnlessItWasWrittenInThisOne(t *testing.T) {
 	if presentBoot() == "" {
 		t.Skip("this system does not name its boots")
 	}
@@ -104,6 +105,12 @@ func TestARecordThatNamesNoBootIsUnsure(t *testing.T) {
 	vote(t, provider, chain.KindPrepare, 1, chain.Hash{1})
 	// Release 0.4.0 leaves no mark.
 	require.NoError(t, os.Remove(filepath.Join(Folder(provider.Home, chain.ProviderID), "boot-"+presentBoot())))
+	folder := Folder(provider.Home, chain.ProviderID)
+	require.False(t, signer.IsUnmarked(folder, presentBoot()), "an upgrade is no reboot")
+	require.False(t, provider.IsCopy())
+
+	require.NoError(t, os.Chtimes(filepath.Join(folder, "record"), time.Unix(1, 0), time.Unix(1, 0)))
+	require.True(t, signer.IsUnmarked(folder, presentBoot()))
 	require.True(t, provider.IsCopy())
 	require.True(t, recall(t, provider).Standing.Lost)
 

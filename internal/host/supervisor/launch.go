@@ -205,7 +205,7 @@ func (l *launcher) start(ctx context.Context, c *client.Client, listed *provider
 	if err != nil {
 		return err
 	}
-	if err := l.fetchState(ctx, c, listed); err != nil {
+	if err := l.fetchState(ctx, c, listed); err != nil && (Site{Home: l.Home, Log: l.Log}).replaceStateFromPeers(ctx, genesis.Value) != nil {
 		return err
 	}
 	if err := l.Home.SaveGenesis(genesis.Value); err != nil {
