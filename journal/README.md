@@ -282,6 +282,9 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [api-metrics-held-by-four-calls](bug-api-metrics-held-by-four-calls.md), [free-undelegations-slow-everyone](bug-free-undelegations-slow-everyone.md), [handshake-flood-outruns-throttle](bug-handshake-flood-outruns-throttle.md),
   [padded-packets-fill-blocks](bug-padded-packets-fill-blocks.md)
 - **Backups, reboots and abandoned blocks:**
+  [abandoned-release-pays-and-returns](bug-abandoned-release-pays-and-returns.md), [copy-drops-backup-key](bug-copy-drops-backup-key.md), [forget-passes-while-reader-replays](bug-forget-passes-while-reader-replays.md),
+  [old-home-without-reboot-forks](bug-old-home-without-reboot-forks.md), [restart-forgets-accepted](bug-restart-forgets-accepted.md), [signer-cannot-forget](bug-signer-cannot-forget.md),
+  [signer-snapshot-before-launch-forks](bug-signer-snapshot-before-launch-forks.md), [snapshot-before-upgrade-forks](bug-snapshot-before-upgrade-forks.md),
   [abandon-blocks-all-arrivals](bug-abandon-blocks-all-arrivals.md), [abandon-bricks-passed-validator](bug-abandon-bricks-passed-validator.md), [abandon-halts-consumers](bug-abandon-halts-consumers.md),
   [abandon-loses-later-transfer](bug-abandon-loses-later-transfer.md), [forget-on-stopped-home-skips-guard](bug-forget-on-stopped-home-skips-guard.md), [forget-provider-restarts-consumers](bug-forget-provider-restarts-consumers.md),
   [founders-snapshot-forks](bug-founders-snapshot-forks.md), [linked-backup-before-move-forks](bug-linked-backup-before-move-forks.md), [linked-backup-forks](bug-linked-backup-forks.md),
@@ -289,6 +292,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [pre-upgrade-disk-signs-twice](bug-pre-upgrade-disk-signs-twice.md), [rebooted-close-below-saved-block](bug-rebooted-close-below-saved-block.md), [restored-host-lacks-first-state](bug-restored-host-lacks-first-state.md),
   [snapshot-after-moved-escapes-r10](bug-snapshot-after-moved-escapes-r10.md)
 - **Quick blocks, and slow links:**
+  [backlog-passed-by-on-thin-links](bug-backlog-passed-by-on-thin-links.md), [newcomers-expire-accepted](bug-newcomers-expire-accepted.md),
   [blocks-closer-than-gap](bug-blocks-closer-than-gap.md), [cut-after-restart-skews-time](bug-cut-after-restart-skews-time.md), [cut-makes-many-talk](bug-cut-makes-many-talk.md),
   [early-vote-panics-after-set-shrinks](bug-early-vote-panics-after-set-shrinks.md), [far-follower-never-serves](bug-far-follower-never-serves.md), [far-validator-outrun-by-quick-blocks](bug-far-validator-outrun-by-quick-blocks.md),
   [lower-balance-drops-accepted](bug-lower-balance-drops-accepted.md), [mistyped-ledger-accepted](bug-mistyped-ledger-accepted.md), [restart-padding-bans-validator](bug-restart-padding-bans-validator.md),
@@ -307,6 +311,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [index-after-pruning-never-starts](bug-index-after-pruning-never-starts.md), [index-follower-damaged-first-state](bug-index-follower-damaged-first-state.md), [index-stuck-without-new-blocks](bug-index-stuck-without-new-blocks.md),
   [keep-blocks-cannot-clear-disk](bug-keep-blocks-cannot-clear-disk.md), [known-16-pruned-certificates-lost](bug-known-16-pruned-certificates-lost.md), [pruning-cannot-clear-full-disk](bug-pruning-cannot-clear-full-disk.md)
 - **Large states:**
+  [download-blocks-engine](bug-download-blocks-engine.md), [free-ledger-fills-disk](bug-free-ledger-fills-disk.md),
   [catch-up-fills-disk](bug-catch-up-fills-disk.md), [follower-evicts-download](bug-follower-evicts-download.md), [recent-ids-page-not-mended](bug-recent-ids-page-not-mended.md)
 
 ### Bugs: stake and transfers
@@ -339,12 +344,14 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [new-link-waits-a-block](bug-new-link-waits-a-block.md), [relay-misses-former-validators](bug-relay-misses-former-validators.md), [relay-sticks-to-cut-off-node](bug-relay-sticks-to-cut-off-node.md),
   [spare-relay-never-follows-moves](bug-spare-relay-never-follows-moves.md), [star-halt-needs-hubs-relay](bug-star-halt-needs-hubs-relay.md)
 - **Issuers, fee pools and loans:**
+  [pause-on-shared-link-costs-blocks](bug-pause-on-shared-link-costs-blocks.md), [stall-freezes-last-exits](bug-stall-freezes-last-exits.md),
   [asset-show-hides-refused-freeze](bug-asset-show-hides-refused-freeze.md), [copy-accrues-while-paused](bug-copy-accrues-while-paused.md), [fee-pool-fills-whole-queue](bug-fee-pool-fills-whole-queue.md),
   [fee-pool-passes-issuers-list](bug-fee-pool-passes-issuers-list.md), [freeze-from-before-upgrade-accrues](bug-freeze-from-before-upgrade-accrues.md), [freeze-waives-vital-splits-releases](bug-freeze-waives-vital-splits-releases.md),
   [frozen-borrower-is-liquidated](bug-frozen-borrower-is-liquidated.md), [frozen-pool-liquidates-all](bug-frozen-pool-liquidates-all.md), [full-state-blocks-freeze-and-key-change](bug-full-state-blocks-freeze-and-key-change.md),
   [old-program-keeps-refusal](bug-old-program-keeps-refusal.md), [pause-refused-by-full-ledger](bug-pause-refused-by-full-ledger.md), [pause-waits-behind-freezes](bug-pause-waits-behind-freezes.md),
   [unpause-stuck-behind-freezes](bug-unpause-stuck-behind-freezes.md), [upgraded-ledger-never-takes-issued](bug-upgraded-ledger-never-takes-issued.md)
 - **Proofs and settings:**
+  [one-liar-drops-evidence](bug-one-liar-drops-evidence.md),
   [evidence-expires-early-after-halt](bug-evidence-expires-early-after-halt.md), [halt-without-provider-answers-nothing](bug-halt-without-provider-answers-nothing.md), [last-handover-hides-double-sign](bug-last-handover-hides-double-sign.md),
   [order-of-proofs-changes-slash](bug-order-of-proofs-changes-slash.md), [outage-retires-healthy-consumer](bug-outage-retires-healthy-consumer.md), [signed-withdrawal-leaves-vote](bug-signed-withdrawal-leaves-vote.md),
   [slower-blocks-eat-retire-slack](bug-slower-blocks-eat-retire-slack.md), [two-motions-stop-provider](bug-two-motions-stop-provider.md), [vote-on-periods-stops-provider](bug-vote-on-periods-stops-provider.md)
@@ -386,6 +393,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [ts-follower-by-id-refuses-namesake](bug-ts-follower-by-id-refuses-namesake.md), [ts-never-settles-after-takeover](bug-ts-never-settles-after-takeover.md), [ts-other-ledger-at-the-port](bug-ts-other-ledger-at-the-port.md),
   [vault-cannot-name-predecessor](bug-vault-cannot-name-predecessor.md)
 - **Keeping and ending a retired ledger:**
+  [load-asks-the-slots-new-ledger](bug-load-asks-the-slots-new-ledger.md), [successor-loses-the-reserve](bug-successor-loses-the-reserve.md), [successors-id-reads-as-nothing](bug-successors-id-reads-as-nothing.md),
   [account-show-hides-retired-keys](bug-account-show-hides-retired-keys.md), [approve-of-nothing-succeeds](bug-approve-of-nothing-succeeds.md), [courier-rekeyed-blocks-closings](bug-courier-rekeyed-blocks-closings.md),
   [damaged-last-state-stays-damaged](bug-damaged-last-state-stays-damaged.md), [early-end-leaves-no-empty-copy](bug-early-end-leaves-no-empty-copy.md), [end-vote-cannot-agree](bug-end-vote-cannot-agree.md),
   [follower-never-serves-after-vote](bug-follower-never-serves-after-vote.md), [frozen-spends-on-successor](bug-frozen-spends-on-successor.md), [large-slot-reuse](bug-large-slot-reuse.md),
@@ -439,6 +447,8 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [explorer-counts-all-updates-missing](bug-explorer-counts-all-updates-missing.md), [explorer-hides-unread-currencies](bug-explorer-hides-unread-currencies.md), [explorer-search-denies-pruned](bug-explorer-search-denies-pruned.md),
   [explorer-shows-memo-as-account](bug-explorer-shows-memo-as-account.md), [known-25-naming-the-down](bug-known-25-naming-the-down.md)
 - **Statements, batches and the TypeScript client:**
+  [future-search-since-pays-twice](bug-future-search-since-pays-twice.md), [since-needs-unrelated-predecessor](bug-since-needs-unrelated-predecessor.md), [slow-reader-gets-no-events](bug-slow-reader-gets-no-events.md),
+  [two-homes-pay-batch-twice](bug-two-homes-pay-batch-twice.md),
   [balance-mixes-two-blocks](bug-balance-mixes-two-blocks.md), [batch-refused-after-takeover](bug-batch-refused-after-takeover.md), [batch-stalls-behind-nginx](bug-batch-stalls-behind-nginx.md),
   [batch-stops-at-builders-check](bug-batch-stops-at-builders-check.md), [batch-with-commission-pays-twice](bug-batch-with-commission-pays-twice.md), [commands-mislead-in-small-ways](bug-commands-mislead-in-small-ways.md),
   [delivered-goes-back-in-flight](bug-delivered-goes-back-in-flight.md), [delivered-reverts-after-vote](bug-delivered-reverts-after-vote.md), [denied-headers-cut-statement-short](bug-denied-headers-cut-statement-short.md),
@@ -460,6 +470,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [preview-passes-unsigned-payer](bug-preview-passes-unsigned-payer.md), [rekeyed-officer-cannot-approve](bug-rekeyed-officer-cannot-approve.md), [session-key-fails-quorums-payment](bug-session-key-fails-quorums-payment.md),
   [shared-issuer-can-never-open](bug-shared-issuer-can-never-open.md), [stripped-signature-fails-payment](bug-stripped-signature-fails-payment.md), [tried-proposal-is-stuck](bug-tried-proposal-is-stuck.md)
 - **The explorer's answers:**
+  [explorer-loses-displaced-ledger](bug-explorer-loses-displaced-ledger.md),
   [explorer-blind-behind-nginx](bug-explorer-blind-behind-nginx.md), [explorer-calls-retiring-retired](bug-explorer-calls-retiring-retired.md), [explorer-counts-credit-as-funds](bug-explorer-counts-credit-as-funds.md),
   [explorer-ignores-decimals](bug-explorer-ignores-decimals.md), [explorer-keys-hides-down-ledger](bug-explorer-keys-hides-down-ledger.md), [explorer-undone-shown-as-succeeded](bug-explorer-undone-shown-as-succeeded.md)
 
@@ -479,6 +490,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [fund-takes-applications-keyless-account](bug-fund-takes-applications-keyless-account.md), [old-program-verifies-wrong-answer](bug-old-program-verifies-wrong-answer.md), [pay-since-breaks-provider](bug-pay-since-breaks-provider.md),
   [twin-collections-unnoticed](bug-twin-collections-unnoticed.md)
 - **Modules and arguments:**
+  [module-named-guard-outgrows-limit](bug-module-named-guard-outgrows-limit.md),
   [costly-sender-shuts-out-others](bug-costly-sender-shuts-out-others.md), [module-standstill-says-not-frozen](bug-module-standstill-says-not-frozen.md), [old-module-stops-at-rules-6](bug-old-module-stops-at-rules-6.md),
   [borrowed-collection-shares-keys](bug-borrowed-collection-shares-keys.md), [custom-string-signs-two-ways](bug-custom-string-signs-two-ways.md), [damaged-module-stays-damaged](bug-damaged-module-stays-damaged.md),
   [deletes-take-gigabytes](bug-deletes-take-gigabytes.md), [former-owner-changes-module](bug-former-owner-changes-module.md), [module-checkmove-cannot-ask-isharbors](bug-module-checkmove-cannot-ask-isharbors.md),
@@ -518,6 +530,18 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [no-alert-after-reboot](bug-no-alert-after-reboot.md), [no-downtime-warning](bug-no-downtime-warning.md), [restored-pruner-starts-no-ledger](bug-restored-pruner-starts-no-ledger.md),
   [slow-first-state-hangs-supervisor](bug-slow-first-state-hangs-supervisor.md), [status-wait-matches-text](bug-status-wait-matches-text.md), [unread-provider-has-no-alert](bug-unread-provider-has-no-alert.md)
 - **Restarts and upgrades:**
+  [answer-from-before-the-end](bug-answer-from-before-the-end.md), [bad-sector-hides-later-blocks](bug-bad-sector-hides-later-blocks.md), [claims-fail-with-many-currencies](bug-claims-fail-with-many-currencies.md),
+  [commission-to-stakers-locks-deposits](bug-commission-to-stakers-locks-deposits.md), [cut-handshake-hangs](bug-cut-handshake-hangs.md), [deferred-pay-paid-twice](bug-deferred-pay-paid-twice.md),
+  [early-stamp-takes-turns](bug-early-stamp-takes-turns.md), [faulty-callers-fill-carrier](bug-faulty-callers-fill-carrier.md), [follower-past-end-gives-no-history](bug-follower-past-end-gives-no-history.md),
+  [founder-forks-though-reached](bug-founder-forks-though-reached.md), [half-sent-requests-delay-neighbours](bug-half-sent-requests-delay-neighbours.md), [halted-name-answers-nothing](bug-halted-name-answers-nothing.md),
+  [hostile-node-after-lost-record](bug-hostile-node-after-lost-record.md), [issuer-wins-example-auction](bug-issuer-wins-example-auction.md), [large-launch-takes-minutes](bug-large-launch-takes-minutes.md),
+  [late-behind-a-cut-banned](bug-late-behind-a-cut-banned.md), [late-block-hides-takeover](bug-late-block-hides-takeover.md), [left-out-leader-loses-turn](bug-left-out-leader-loses-turn.md),
+  [many-addresses-take-strangers-places](bug-many-addresses-take-strangers-places.md), [misled-profile-keeps-false-block](bug-misled-profile-keeps-false-block.md), [mute-host-noticed-late](bug-mute-host-noticed-late.md),
+  [name-returns-skips-deposits](bug-name-returns-skips-deposits.md), [old-cut-lengthens-waits](bug-old-cut-lengthens-waits.md), [one-payment-counts-for-two-rows](bug-one-payment-counts-for-two-rows.md),
+  [pool-frozen-before-upgrade](bug-pool-frozen-before-upgrade.md), [read-error-hides-block](bug-read-error-hides-block.md), [restarts-slow-full-machine](bug-restarts-slow-full-machine.md),
+  [returned-validator-called-down](bug-returned-validator-called-down.md), [small-bids-outlast-their-life](bug-small-bids-outlast-their-life.md), [sound-homes-wait](bug-sound-homes-wait.md),
+  [strangers-cut-host-from-signer](bug-strangers-cut-host-from-signer.md), [two-dead-resolvers-fail-commands](bug-two-dead-resolvers-fail-commands.md), [uncovered-bids-drain-one-a-block](bug-uncovered-bids-drain-one-a-block.md),
+  [unread-original-forks](bug-unread-original-forks.md), [vote-gives-up-locked-block](bug-vote-gives-up-locked-block.md), [withheld-interest-stays](bug-withheld-interest-stays.md),
   [approve-passes-old-program](bug-approve-passes-old-program.md), [empty-list-flag-means-all](bug-empty-list-flag-means-all.md), [going-back-leaves-rebuilt-programs](bug-going-back-leaves-rebuilt-programs.md),
   [latecomer-restart-never-upgrades](bug-latecomer-restart-never-upgrades.md), [register-ignores-records-stake](bug-register-ignores-records-stake.md), [restart-checks-no-configuration](bug-restart-checks-no-configuration.md),
   [restart-starts-held-nodes](bug-restart-starts-held-nodes.md), [unjail-as-advised-fails](bug-unjail-as-advised-fails.md), [update-api-publishes-dead-address](bug-update-api-publishes-dead-address.md),
@@ -530,6 +554,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [restart-passes-unconfinable-program](bug-restart-passes-unconfinable-program.md), [unconfinable-host-runs-module](bug-unconfinable-host-runs-module.md), [url-name-printed](bug-url-name-printed.md),
   [wrong-file-prints-private-key](bug-wrong-file-prints-private-key.md)
 - **Standbys and remote signers:**
+  [frozen-supervisor-keeps-node-linked](bug-frozen-supervisor-keeps-node-linked.md), [standbys-lack-voted-block](bug-standbys-lack-voted-block.md),
   [crashing-host-wait-never-doubles](bug-crashing-host-wait-never-doubles.md), [cut-off-hosts-keep-shift](bug-cut-off-hosts-keep-shift.md), [export-blocks-failover](bug-export-blocks-failover.md),
   [frozen-supervisor-hangs-commands](bug-frozen-supervisor-hangs-commands.md), [host-backup-from-before-signer](bug-host-backup-from-before-signer.md), [hung-disk-keeps-shift](bug-hung-disk-keeps-shift.md),
   [mute-host-keeps-shift](bug-mute-host-keeps-shift.md), [remote-signer-loses-damaged-key](bug-remote-signer-loses-damaged-key.md), [remote-signers-cannot-resume](bug-remote-signers-cannot-resume.md),
@@ -539,6 +564,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
 ### Bugs: the checks themselves
 
 - **The audit:**
+  [audit-waits-for-later-sweeps](bug-audit-waits-for-later-sweeps.md),
   [audit-cannot-use-archive-follower](bug-audit-cannot-use-archive-follower.md),
   [audit-accuses-excused-own-window](bug-audit-accuses-excused-own-window.md), [audit-accuses-lagging-entry](bug-audit-accuses-lagging-entry.md), [audit-accuses-reused-slot](bug-audit-accuses-reused-slot.md),
   [audit-accuses-waiting-raise](bug-audit-accuses-waiting-raise.md), [audit-counts-lost-votes](bug-audit-counts-lost-votes.md), [audit-lax-on-own-downtime](bug-audit-lax-on-own-downtime.md),
