@@ -41,6 +41,8 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [abandoning-a-block](abandoning-a-block.md) | Only operators may give up a locked block that every node has lost |
 | [rebooted-validators](rebooted-validators.md) | Rebooted validators do not vouch for each other (rule R10) |
 | [shifts-by-reach](shifts-by-reach.md) | A shift goes to the host that reaches more |
+| [originals-and-rollbacks](originals-and-rollbacks.md) | A record that was read or rolled back since it was written is doubted |
+| [every-start-is-doubted](every-start-is-doubted.md) | Doubting every start was built and taken out, since it stopped sound ledgers |
 
 ### Links, and how blocks travel
 
@@ -55,6 +57,7 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [one-resolver](one-resolver.md) | A late block is asked for in one way after another, the cheapest first |
 | [a-way-round-a-cut](a-way-round-a-cut.md) | A validator that cannot hear the leader takes part through one that can |
 | [catch-up-pace](catch-up-pace.md) | A node that is behind asks validators and strangers in two lanes, each with a budget of bytes |
+| [lateness-makes-no-traffic](lateness-makes-no-traffic.md) | Waits grow to fit the path, and no question follows an unanswered one |
 
 ### Overload and recovery
 
@@ -118,6 +121,7 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [the-end-of-a-ledger](the-end-of-a-ledger.md) | The provider keeps each consumer's tip, and each home a copy of a retired ledger's state |
 | [the-provider-records-the-end](the-provider-records-the-end.md) | The provider records a retired ledger's last block, and everything else reads that record |
 | [keeping-retired-ledgers](keeping-retired-ledgers.md) | Every validator keeps every retired ledger |
+| [withholding-after-a-stall](withholding-after-a-stall.md) | How a transfer survives a block that is given up by force |
 
 ### Clients
 
@@ -239,6 +243,11 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [second-reading](second-reading.md) | A reading of the fixes for liability, penalties and outages |
 | [auditing-tries-at-a-proposal](auditing-tries-at-a-proposal.md) | The audit holds tries at a proposal to the rules |
 | [tests-and-the-order-of-leaders](tests-and-the-order-of-leaders.md) | Tests that passed only with one order of leaders |
+| [a-drawn-life](a-drawn-life.md) | Chaos draws a network's features and its operators' acts together |
+| [far-validators-lead-in-attendance](far-validators-lead-in-attendance.md) | Why a bound on attendance held only by luck, and what replaced it |
+| [stricter-bounds-restored](stricter-bounds-restored.md) | Bounds that had been eased, and which went back |
+| [review-of-the-judges-excuses](review-of-the-judges-excuses.md) | What the outside judge excuses, and why |
+| [pages-that-disagreed](pages-that-disagreed.md) | How each disagreement in the manual was settled |
 
 ## Bugs
 
