@@ -12,6 +12,9 @@ import (
 
 // The time that a takeover needs depends on who leads next, so one order of leaders shows little.
 func TestAStandbyTakesOverFromAnUnheardPrimaryWhoeverLeads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays ten seeds")
+	}
 	t.Parallel()
 	for seed := uint64(2); seed <= 11; seed++ {
 		s := newStandbyScript(t, seed)
