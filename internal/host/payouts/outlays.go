@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"harbor/apps/payments"
@@ -29,21 +30,48 @@ type outlay struct {
 	ID      chain.TxID
 	Ledger  chain.LedgerID
 	Height  uint64
+	// Books is set for a `pay` that moved no funds, and Settles for a movement by any other operation. Both are the
+	// purpose without its memo, since a later transaction settles with a memo of its own.
+	Books, Settles purpose
+}
+
+// withoutSettlements lets each `pay` that moved no funds absorb one later movement of its amount to its account.
+func withoutSettlements(outlays []outlay) (rest []outlay) {
+	booked := map[purpose]int{}
+	for _, o := range outlays {
+		if booked[o.Settles] > 0 {
+			booked[o.Settles]--
+			continue
+		}
+		if o.Books != (purpose{}) {
+			booked[o.Books]++
+		}
+		rest = append(rest, o)
+	}
+	return rest
 }
 
 // outlaysIn returns what an account has paid in one block. A builder's `pay` may keep a commission, or move the funds
 // later. So it counts as what it asked for, and only other transactions count as what they moved.
 func outlaysIn(page client.EventPage, account chain.Address, currency chain.Asset) (outlays []outlay) {
-	counted := map[chain.TxID]bool{}
+	counted, hasMoved := map[chain.TxID]bool{}, map[chain.TxID]bool{}
+	moves := slices.DeleteFunc(slices.Clone(page.Events), func(e client.Event) bool { return e.Deposit == nil || e.From != account || e.Cause == nil })
+	for _, e := range moves {
+		hasMoved[e.Tx] = true
+	}
 	for _, tx := range page.Sent {
 		for _, asked := range rowsOf(tx) {
-			counted[tx.ID] = true
-			outlays = append(outlays, outlay{purposeOf(tx.Memo, currency, asked), tx.ID, tx.Ledger, page.Cursor.Height - 1})
+			o := outlay{Purpose: purposeOf(tx.Memo, currency, asked), ID: tx.ID, Ledger: tx.Ledger, Height: page.Cursor.Height - 1}
+			if !hasMoved[tx.ID] {
+				o.Books = purposeOf("", currency, asked)
+			}
+			counted[tx.ID], outlays = true, append(outlays, o)
 		}
 	}
-	for _, e := range page.Events {
-		if d := e.Deposit; d != nil && e.From == account && e.Cause != nil && !counted[e.Tx] {
-			outlays = append(outlays, outlay{purposeOf(d.Memo, d.Asset, row{d.To, d.Amount}), e.Tx, e.Ledger, e.Height})
+	for _, e := range moves {
+		if d := e.Deposit; !counted[e.Tx] {
+			moved := row{d.To, d.Amount}
+			outlays = append(outlays, outlay{Purpose: purposeOf(d.Memo, d.Asset, moved), ID: e.Tx, Ledger: e.Ledger, Height: e.Height, Settles: purposeOf("", d.Asset, moved)})
 		}
 	}
 	return outlays

@@ -69,6 +69,9 @@ func (b *Batch) searchOn(ctx context.Context) error {
 	return b.checkOutlays()
 }
 
+// quietAfter is the time from a payment's expiry within which a live run has had its next one saved, or has used up its tries.
+const quietAfter = mostTries * window
+
 func (b *Batch) checkOutlays() error {
 	due, own := map[purpose][]*Payment{}, map[chain.TxID]bool{}
 	for _, p := range b.Payments {
@@ -82,15 +85,23 @@ func (b *Batch) checkOutlays() error {
 		advice = b.advice()
 	}
 	var repeated []*Payment
-	for _, o := range b.searched.Outlays {
+	var quietAt chain.Time
+	for _, o := range withoutSettlements(b.searched.Outlays) {
 		if alike := due[o.Purpose]; len(alike) > 0 && !own[o.ID] && !b.meantAgain[o.ID] {
 			p := alike[0]
 			p.Outcome, p.ledger = Outcome{Status: api.StatusSucceeded, ID: o.ID, Height: o.Height}, o.Ledger
 			due[o.Purpose], repeated = alike[1:], append(repeated, p)
+			quietAt = max(quietAt, o.ID.Expiry()+quietAfter)
 		}
 	}
 	if len(repeated) == 0 {
 		return nil
+	}
+	if len(b.due()) > 0 {
+		advice = "make sure that no other home will go on with this file; then " + advice
+		if b.searched.Time < quietAt {
+			advice = fmt.Sprintf("another run may still be paying the rest, so pay none of it in any other way; let that run finish, or run this again after %v", quietAt)
+		}
 	}
 	first := slices.MinFunc(repeated, func(a, b *Payment) int { return a.Row - b.Row })
 	return fmt.Errorf("%v shows that the sender has paid %d of these rows with the same memo, such as row %d by transaction %v, and no batch of this home has a record of that, so %w; %s",

@@ -174,3 +174,43 @@ func TestASearchCannotBeginAfterTheNewestBlock(t *testing.T) {
 	_, err := checkLedger(t, home.Home(t.TempDir()), toBob(n.Checkpoint().Network, 1), quill, Search{Since: payBob(n, 1).Add(chain.Day)})
 	require.ErrorContains(t, err, "after the newest block")
 }
+
+func TestNobodyIsToldToPayTheRestWhileAnotherRunMayBeAtWork(t *testing.T) {
+	n, quill := quillInAWindow(t)
+	order := toBob(n.Checkpoint().Network, 1, 2)
+	payBob(n, 1)
+	_, err := checkLedger(t, home.Home(t.TempDir()), order, quill, Search{})
+	require.ErrorIs(t, err, ErrOverlap)
+	require.ErrorContains(t, err, "may still be paying")
+	require.NotContains(t, err.Error(), "another --memo")
+
+	n.Edit(func(n *ledgertest.Network) { n.Run(15 * chain.Minute) })
+	_, err = checkLedger(t, home.Home(t.TempDir()), order, quill, Search{})
+	require.ErrorContains(t, err, "pay the rest with another --memo")
+}
+
+func TestAPayAndItsSettlementCountForOneRow(t *testing.T) {
+	book := app.NewOperation(payments.Pay.Kind(), func(*app.Context, payments.Payment) error { return nil })
+	settle := app.NewOperation("settle", func(c *app.Context, amount uint64) error {
+		return c.Transfer(ledgertest.Address("alice"), bob, amount)
+	})
+	for _, settler := range []string{"alice", "bob"} {
+		n := servertest.NewOf(t, ledgertest.Config{
+			Start: chain.TimeOf(time.Now().Add(-time.Hour)), Consumers: []string{"quill"},
+			Application: &app.Application{Name: "orders", Version: 1, Operations: []app.AnyOperation{book, settle}},
+		})
+		quill := connect(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
+		h := home.Home(t.TempDir())
+		payBob(n, 5)
+		for _, rows := range [][]int{{1}, {1, 2}} {
+			n.Edit(func(n *ledgertest.Network) {
+				n.Consumer("quill").Send(settler, settle.With(5))
+				n.Step()
+				n.Step()
+			})
+			paid, err := checkLedger(t, h, toBob(n.Checkpoint().Network, 5, 5, 5), quill, Search{})
+			require.ErrorIs(t, err, ErrOverlap)
+			require.Equal(t, rows, paid, "only the first movement settles an order")
+		}
+	}
+}
