@@ -82,8 +82,8 @@ such as the wrong signing key, or if the validator is jailed or banned. A count 
 such as ~120 is an estimate, for a node that is down, behind or cut off.
 
 --wait waits out only the problems that may pass by themselves: incompatible peers, a node that is
-down, and a provider that cannot be read. It judges the nodes alone, so a jailed validator can use
-it before "harbor validator unjail".`,
+down, a wait for other validators after a reboot, and a provider that cannot be read. It judges the
+nodes alone, so a jailed validator can use it before "harbor validator unjail".`,
 		Example: `  harbor validator status
   harbor validator status --wait 10m`,
 		Args: cobra.MaximumNArgs(1),

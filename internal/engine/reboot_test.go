@@ -32,6 +32,7 @@ func TestRebootedValidatorsCloseNoLedgerWhileAnAbsentOneMayHoldLaterBlocks(t *te
 	}
 	require.Equal(t, map[chain.Hash]int{last: 0}, c.closers(present...))
 	require.Contains(t, present[0].Status().Problem, "(v3); if this disk was not rolled back")
+	require.Contains(t, present[0].Status().Problem, "`harbor signer moved`", "a remote signer refuses the other command")
 
 	for _, m := range present {
 		c.link(m, absent)

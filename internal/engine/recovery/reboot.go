@@ -43,6 +43,9 @@ func (r *Recovery) levelHeight(h *height.Height) uint64 {
 	return own
 }
 
+// UnsureDisks begins the problem that ends by itself once the other validators are back.
+const UnsureDisks = "most validators' machines have restarted, or their stopped homes have been copied, so their disks may not be the newest"
+
 // rebootProblem names those for whom R10 waits.
 func (r *Recovery) rebootProblem(h *height.Height) string {
 	// One that has only passed a lost block is better explained by LostBlockProblem.
@@ -56,6 +59,7 @@ func (r *Recovery) rebootProblem(h *height.Height) string {
 	if len(awaited) == 0 || r.Seat.EndedBy(h.Parent.Height) || !r.Seat.TakesPart(h) && !r.Seat.Retired() {
 		return ""
 	}
-	return "most validators' machines have restarted, or their stopped homes have been copied, so their disks may not be the newest; this one waits for those who may hold later blocks (" +
-		strings.Join(awaited, ", ") + "); if this disk was not rolled back, and no copy of it has run, `harbor validator moved` ends the wait"
+	return UnsureDisks + "; this one waits for those who may hold later blocks (" +
+		strings.Join(awaited, ", ") + "); if this disk was not rolled back, and no copy of it has run, `harbor validator moved` ends the wait" +
+		" (with a remote signer, stop that signer, run `harbor signer moved` there, and start it again)"
 }

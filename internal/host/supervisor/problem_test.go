@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/engine/recovery"
 	"harbor/internal/node"
 )
 
@@ -20,6 +21,7 @@ func TestOnlyAProblemThatMayPassIsWaitedOut(t *testing.T) {
 		"incompatible peers":      {Status{Nodes: []Node{incompatible}}, node.IncompatiblePeers, false},
 		"another behind them":     {Status{Nodes: []Node{incompatible, {Report: &Report{Problem: "WRONG CLOCK"}}}}, "WRONG CLOCK", true},
 		"one that quotes them":    {Status{Nodes: []Node{{Report: &Report{Problem: "stuck in " + node.IncompatiblePeers}}}}, "stuck", true},
+		"a peer yet to restart":   {Status{Nodes: []Node{{Report: &Report{Problem: recovery.UnsureDisks + "; west"}}}}, "west", false},
 		"a node that never runs":  {Status{Nodes: []Node{{Failing: true, LastCrash: "no such file"}}}, "no such file", false},
 		"a provider that is mute": {Status{Unread: "pruned"}, "CANNOT BE READ", false},
 	} {

@@ -9,6 +9,7 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/internal/engine/recovery"
 	"harbor/internal/node"
 	"harbor/internal/sleep"
 )
@@ -72,7 +73,7 @@ func (r *Report) lost() bool {
 // needsOperator reports whether a node has a problem that only its own operator can end.
 func (r *Report) needsOperator() bool {
 	return r.Problem != "" && !strings.HasPrefix(r.Problem, node.IncompatiblePeers) && !strings.HasPrefix(r.Problem, node.NoSigner) &&
-		!strings.HasPrefix(r.Problem, node.HungDisk)
+		!strings.HasPrefix(r.Problem, node.HungDisk) && !strings.HasPrefix(r.Problem, recovery.UnsureDisks)
 }
 
 // warnAfterBlocks is long enough that a restart says nothing, and a sliver of a real window.
