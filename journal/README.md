@@ -456,6 +456,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [explorer-counts-all-updates-missing](bug-explorer-counts-all-updates-missing.md), [explorer-hides-unread-currencies](bug-explorer-hides-unread-currencies.md), [explorer-search-denies-pruned](bug-explorer-search-denies-pruned.md),
   [explorer-shows-memo-as-account](bug-explorer-shows-memo-as-account.md), [known-25-naming-the-down](bug-known-25-naming-the-down.md)
 - **Statements, batches and the TypeScript client:**
+  [lazy-table-refused-for-ever](bug-lazy-table-refused-for-ever.md),
   [future-search-since-pays-twice](bug-future-search-since-pays-twice.md), [since-needs-unrelated-predecessor](bug-since-needs-unrelated-predecessor.md), [slow-reader-gets-no-events](bug-slow-reader-gets-no-events.md),
   [two-homes-pay-batch-twice](bug-two-homes-pay-batch-twice.md),
   [balance-mixes-two-blocks](bug-balance-mixes-two-blocks.md), [batch-refused-after-takeover](bug-batch-refused-after-takeover.md), [batch-stalls-behind-nginx](bug-batch-stalls-behind-nginx.md),
@@ -539,6 +540,8 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [no-alert-after-reboot](bug-no-alert-after-reboot.md), [no-downtime-warning](bug-no-downtime-warning.md), [restored-pruner-starts-no-ledger](bug-restored-pruner-starts-no-ledger.md),
   [slow-first-state-hangs-supervisor](bug-slow-first-state-hangs-supervisor.md), [status-wait-matches-text](bug-status-wait-matches-text.md), [unread-provider-has-no-alert](bug-unread-provider-has-no-alert.md)
 - **Restarts and upgrades:**
+  [moved-advice-fails-with-signer](bug-moved-advice-fails-with-signer.md), [overlap-advice-pays-twice](bug-overlap-advice-pays-twice.md), [settled-pay-counts-for-two-rows](bug-settled-pay-counts-for-two-rows.md),
+  [status-wait-gives-up](bug-status-wait-gives-up.md),
   [answer-from-before-the-end](bug-answer-from-before-the-end.md), [bad-sector-hides-later-blocks](bug-bad-sector-hides-later-blocks.md), [claims-fail-with-many-currencies](bug-claims-fail-with-many-currencies.md),
   [commission-to-stakers-locks-deposits](bug-commission-to-stakers-locks-deposits.md), [cut-handshake-hangs](bug-cut-handshake-hangs.md), [deferred-pay-paid-twice](bug-deferred-pay-paid-twice.md),
   [early-stamp-takes-turns](bug-early-stamp-takes-turns.md), [faulty-callers-fill-carrier](bug-faulty-callers-fill-carrier.md), [follower-past-end-gives-no-history](bug-follower-past-end-gives-no-history.md),
