@@ -291,6 +291,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [api-metrics-held-by-four-calls](bug-api-metrics-held-by-four-calls.md), [free-undelegations-slow-everyone](bug-free-undelegations-slow-everyone.md), [handshake-flood-outruns-throttle](bug-handshake-flood-outruns-throttle.md),
   [padded-packets-fill-blocks](bug-padded-packets-fill-blocks.md)
 - **Backups, reboots and abandoned blocks:**
+  [lone-reboot-in-halt-never-resumes](bug-lone-reboot-in-halt-never-resumes.md),
   [abandoned-release-pays-and-returns](bug-abandoned-release-pays-and-returns.md), [copy-drops-backup-key](bug-copy-drops-backup-key.md), [forget-passes-while-reader-replays](bug-forget-passes-while-reader-replays.md),
   [old-home-without-reboot-forks](bug-old-home-without-reboot-forks.md), [restart-forgets-accepted](bug-restart-forgets-accepted.md), [signer-cannot-forget](bug-signer-cannot-forget.md),
   [signer-snapshot-before-launch-forks](bug-signer-snapshot-before-launch-forks.md), [snapshot-before-upgrade-forks](bug-snapshot-before-upgrade-forks.md),

@@ -13,6 +13,9 @@ Without that entry, 2 of about 160 seeds do the same among four validators (169 
 
 With the checker's bound lifted, both runs ended, and none of the payments that the test follows expired. It does not follow the flood's own transactions.
 
+**It is a regression.** An exam of 2,000 payments a second on such links ends at this check in 7 of 16 seeds, and in none with release 0.4.0. Which change did that was not traced.
+`TestABrokenRuleFailsTheCommandByName` runs that exam only to see the command name a broken rule. It drew its seed at random, and now has a fixed one.
+
 **Why it stays.** No fix was tried beyond that trace. The last quarter keeps fresh transactions on time when a region returns, so to give it away needs the wide exam again.
 A checker that went by each leader's window would be more exact, but would excuse a leader whose window is wrongly small.
 

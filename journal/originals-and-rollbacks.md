@@ -35,3 +35,8 @@ A record that equals it is the newest, whatever has happened to the file's times
 - One link in `/dev/shm` for each ledger, until the next reboot. The systemd units no longer set `RemoveIPC`, which would delete it at each stop.
 
 [Some old homes still leave no trace](bug-old-home-without-reboot-forks.md).
+
+## The signer's own reading
+
+Once a consumer's first record took over any doubt of the provider's, every new devnet began its consumers in doubt. The provider's signer had read its record and not yet written it, and the consumer's took that for a copy.
+Four process tests with a short lease failed, since it ran out during the wait. The signer now reads its own record without leaving a trace.

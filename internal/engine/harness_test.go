@@ -490,11 +490,15 @@ func (c *cluster) allBut(one *member) (others []int) {
 
 // newConsumerCluster runs the consumer quill of the network that it returns.
 func newConsumerCluster(t *testing.T) (*cluster, *ledgertest.Network) {
-	n := ledgertest.New(t, ledgertest.Config{Stakes: ledgertest.Equal(4, 1000), Accounts: []string{"alice"}, Consumers: []string{"quill"}})
+	return newConsumerClusterOf(t, 4)
+}
+
+func newConsumerClusterOf(t *testing.T, validators int) (*cluster, *ledgertest.Network) {
+	n := ledgertest.New(t, ledgertest.Config{Stakes: ledgertest.Equal(validators, 1000), Accounts: []string{"alice"}, Consumers: []string{"quill"}})
 	quill := n.Consumer("quill")
-	c := newClusterOf(t, 4, func() (ledger.Rules, *chain.Genesis, *state.Tree) {
+	c := newClusterOf(t, validators, func() (ledger.Rules, *chain.Genesis, *state.Tree) {
 		grants := []firststate.Grant{{Account: ledgertest.Address("alice"), Amount: ledgertest.Funds}}
-		for i := range 4 {
+		for i := range validators {
 			grants = append(grants, firststate.Grant{Account: ledgertest.Address(ledgertest.Validator(i)), Amount: ledgertest.Funds})
 		}
 		return quill.Rules(), quill.Genesis, must(firststate.Build(grants))

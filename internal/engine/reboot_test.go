@@ -8,6 +8,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/knownbug"
+	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/signer"
 	"harbor/internal/storage/disk/memdisk"
@@ -131,4 +132,13 @@ func TestARolledBackFounderSignsNothingWhileItFetchesALaterState(t *testing.T) {
 func TestARolledBackFounderThatNobodyCanReachDoesNotFork(t *testing.T) {
 	saved, held := rollBackFounders(t, 1, false)
 	knownbug.Expect(t, "founders-snapshot-forks", func(t require.TestingT) { require.Equal(t, saved, held) })
+}
+
+func TestALoneValidatorThatRebootsInAHaltCatchesUp(t *testing.T) {
+	c, _ := newConsumerClusterOf(t, 1)
+	c.pass(ledgertest.Settings().TrustPeriod.Std() + 5*time.Second)
+	require.True(t, c.members[0].Status().Halted)
+	c.rebootAll(func() {})
+	c.pass(10 * time.Second)
+	require.True(t, c.members[0].CaughtUp())
 }

@@ -144,3 +144,12 @@ func TestANewModeLongAfterACleanStopIsNoSignOfACopy(t *testing.T) {
 	require.NoError(t, errors.Join(os.Chtimes(record, stopped, stopped), os.Chmod(record, 0o640)))
 	require.True(t, b.trustsItself())
 }
+
+func TestASignersOwnReadingOfItsRecordLeavesNoDoubt(t *testing.T) {
+	b, record := onRealDisk(t)
+	require.NoError(t, b.Close())
+	awaitTick()
+	_, _, err := openRecord(b.config.Disk, nil, false)
+	require.NoError(t, err)
+	require.False(t, IsUnsure(filepath.Dir(record), ""))
+}

@@ -71,6 +71,8 @@ func openRecord(folder disk.FS, now func() time.Time, isNew bool) (*recordFile, 
 	}
 	file, err := folder.Open(recordName)
 	if err == nil {
+		// Another ledger's signer may look at the record before this one's first write, and must not take this reading for a copy.
+		disk.LeaveNoTrace(file)
 		found, f.last, err = readRecord(file, traces{disk.LabelOf(folder), disk.MemoOf(folder), slices.Contains(names, waitingMark)})
 		f.domain = f.last.Domain
 		err = errors.Join(err, file.Close())

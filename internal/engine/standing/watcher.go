@@ -197,6 +197,8 @@ func (w *Watcher) Inquire(h *height.Height, alarm *pace.Alarm) peerset.Audience 
 func (w *Watcher) Prove(h *height.Height, alarm *pace.Alarm) {
 	if w.Recovery.EndsWaitForNewcomers(h, alarm) {
 		w.Weigh(h)
+		// That has ended the doubt after weighing the claims, and a lone validator of a halted ledger has no next event.
+		w.Weigh(h)
 		alarm.Set(alarm.Now) // The voter has had its turn.
 	}
 	for _, p := range w.proof.Watch(h.Number, w.Seat.HandsOver(h), alarm) {

@@ -41,3 +41,10 @@ func Peek(path string) (File, error) {
 	}
 	return file{opened}, nil
 }
+
+// LeaveNoTrace has later reads of an open file leave its Stamp alone, where the system can.
+func LeaveNoTrace(opened File) {
+	if onDisk, can := opened.(interface{ leaveNoTrace() }); can {
+		onDisk.leaveNoTrace()
+	}
+}

@@ -23,3 +23,7 @@ func (f file) Stamp() (Stamp, error) {
 	}
 	return stamp, nil
 }
+
+func (f file) leaveNoTrace() {
+	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unnoticed) // Only its owner may. Another's reading is then noticed, which errs on the safe side.
+}
