@@ -84,6 +84,8 @@ func (p *program) runNode(ctx context.Context, site supervisor.Site, flags nodeF
 	if err != nil {
 		return err
 	}
+	// Saved at the node's end, what that client knew could replace the very checkpoint at which the node stopped.
+	p.Disconnect()
 	config, err := nodeConfig(site, genesis, flags)
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@
 **Cost.** One header is read at each renewal. A checkpoint whose height and set were both damaged is no longer overwritten by luck; the warning gives the cure.
 
 **The node stops.** At first it only warned, and served the false history until it was restarted. Now it stops at that renewal, with the message that a start would give. The same test failed without this.
+A follower then saved, as it exited, the checkpoint with which it had started, so that test failed now and then. It now saves before its node starts.
 The node may end before its answer reaches the supervisor, so no answer now counts as an objection. The price is that a join with a false file stops a sound provider's node within ten minutes, and not only at its next start.
 
 **Limit.** A node that lacks the checkpoint's header cannot compare, as at a start.

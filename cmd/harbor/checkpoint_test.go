@@ -98,6 +98,9 @@ func TestANodeOnAnotherHistoryDoesNotUndoAJoin(t *testing.T) {
 		})
 	}
 	eventually(t, "the follower has stopped", func() bool { return !alive(running[follower].Pid) })
+	left, err := follower.home.Profile()
+	require.NoError(t, err)
+	require.Equal(t, strangers.Hash(), left.Checkpoint.Set.Hash(), "its exit saves nothing")
 	eventually(t, "the validator's node has stopped", func() bool {
 		status, err := supervisor.Control{Home: validator.home}.Status(t.Context())
 		return err == nil && status.Nodes[0].Crashes > 0

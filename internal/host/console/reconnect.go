@@ -31,12 +31,12 @@ func (c *Console) KeepConnected(ctx context.Context, lookEvery time.Duration, ta
 		if !<-moved || ctx.Err() != nil {
 			return err
 		}
-		c.disconnect()
+		c.Disconnect()
 	}
 }
 
-// disconnect saves what the client has learned.
-func (c *Console) disconnect() {
+// Disconnect saves what the client has learned.
+func (c *Console) Disconnect() {
 	if err := c.connection.Close(); err != nil {
 		c.Progress("The profile's checkpoint could not be moved forward: %v", err)
 	}

@@ -71,7 +71,7 @@ func (c *Console) Run(ctx context.Context, root *cobra.Command, arguments []stri
 			// The command has done its work, and a later one will look again.
 			_ = network.FollowMoves(ctx, c.Home, c.connection.Client)
 		}
-		c.disconnect()
+		c.Disconnect()
 	}
 	if err == nil {
 		return 0
