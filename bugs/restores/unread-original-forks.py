@@ -2,7 +2,7 @@
 """Two of four stopped homes on a relatime disk are moved file by file, and their originals are later started again.
 The copy is read through a read-only bind mount, as with `docker run -v home:/from:ro`. It needs a mount namespace of its own.
 --flag     The copy is `tar --atime-preserve=system`, which opens files with O_NOATIME.
---overwrite  The copy is a plain `cp -a`. A backup from the same moment is later put over the original by `cp -r`.
+--overwrite  The copy is a plain `cp -a`. A backup from the same moment is later put over the original by `cp -r`. This no longer forks.
 --restic   The copy is a backup and a restore by $RESTIC, with its defaults.
 --control  The copy is a plain `cp -a`."""
 from founded import *

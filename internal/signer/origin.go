@@ -23,10 +23,12 @@ type origin struct {
 // of a write and lose its bytes, which must not look like a restore. So a later write goes to a new file.
 const writeWindow = 5 * chain.Second
 
-// allowsWriteAt leaves a second for the write to begin.
+// timeToBegin is how long a write may take to reach the file system, which then stamps the file.
+const timeToBegin = chain.Second
+
 func (o origin) allowsWriteAt(now time.Time) bool {
 	at := chain.TimeOf(now)
-	return at >= o.Written && at.Since(o.Written) <= writeWindow-chain.Second
+	return at >= o.Written && at.Since(o.Written) <= writeWindow-timeToBegin
 }
 
 func (r *record) isCopy(stamp disk.Stamp) bool {
@@ -43,7 +45,13 @@ func (r *record) hasChanged(stamp disk.Stamp) bool {
 
 // mayHaveBeenCopied is all that the original of a moved home has to go by. A backup looks the same, so it brings only S7.
 func (r *record) mayHaveBeenCopied(stamp disk.Stamp) bool {
-	return stamp.Read.After(stamp.Modified) || !r.Origin.AtRest && r.hasChanged(stamp)
+	return stamp.Read.After(stamp.Modified) || r.Origin.AtRest && isRewritten(stamp) || !r.Origin.AtRest && r.hasChanged(stamp)
+}
+
+// isRewritten is for a file that the signer wrote only when it made it. A later write has wiped out any time of reading.
+func isRewritten(stamp disk.Stamp) bool {
+	born := stamp.Identity.Born
+	return born != 0 && stamp.Modified.Sub(time.Unix(0, int64(born))) > timeToBegin.Std()
 }
 
 // traces are what is kept apart from a record, to judge it by. They are read first, or they could be of a later write.

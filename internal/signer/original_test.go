@@ -153,3 +153,14 @@ func TestASignersOwnReadingOfItsRecordLeavesNoDoubt(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, IsUnsure(filepath.Dir(record), ""))
 }
+
+func TestAnOriginalThatABackupHasOverwrittenIsUnsure(t *testing.T) {
+	b, folder := newBench(t)
+	b.commit(1)
+	require.NoError(t, b.Close())
+	backup := folder.Clone()
+	b.now = b.now.Add(2 * time.Second)
+	folder.Overwrite(backup, false)
+	require.False(t, b.trustsItself(), "the write has wiped out any time of reading")
+	require.False(t, b.Status().Lost)
+}

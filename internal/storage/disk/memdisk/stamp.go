@@ -13,7 +13,8 @@ var inodes atomic.Uint64
 
 func (d *Disk) newContent(data pages) *content {
 	now := d.now()
-	return &content{data: data, stamp: disk.Stamp{Identity: disk.Identity{Inode: inodes.Add(1) | 1<<63, Born: 1}, Modified: now, Changed: now}}
+	identity := disk.Identity{Inode: inodes.Add(1) | 1<<63, Born: uint64(max(now.UnixNano(), 1))}
+	return &content{data: data, stamp: disk.Stamp{Identity: identity, Modified: now, Changed: now}}
 }
 
 // SetClock gives the time of later changes. Without it, time stands still.
