@@ -26,7 +26,7 @@ punctual := go list ./... | grep -E '$(PUNCTUAL)'
 DEVNETS  := harbor/cmd/harbor-lab harbor/cli/usertest harbor/cmd/harbor harbor/examples
 rest     := go list ./... | grep -Ev '$(PUNCTUAL)' | grep -Fxv $(DEVNETS:%=-e %)
 
-.PHONY: build build-tests demo test test-punctual test-devnets test-rest race race-punctual race-rest vector modules planted witness model lint generate web web-check web-test dist clean
+.PHONY: build build-tests demo test test-punctual test-devnets test-rest race race-punctual race-rest race-vector vector modules planted witness model lint generate web web-check web-test dist clean
 
 # bin/harbor and bin/harbor-lab.
 build:
@@ -49,15 +49,16 @@ test-devnets:
 	$(VECTOR) go test -p 2 -count=1 -timeout 40m $(DEVNETS)
 
 # The race detector needs a C compiler. -short leaves out the tests that start processes, and one of them follows.
-# It makes vector code forty times slower, so all but the last line run as a plain `go install` would.
+# It makes vector code forty times slower, so all but race-vector run as a plain `go install` would.
 # SERIAL packages start no goroutine, and their tests would take a quarter of the time.
 SERIAL := /crosschain/(consumer|provider|transfer)$$|/witness/verdict$$|/sandbox/rewrite$$
-race: race-punctual race-rest
+race: race-punctual race-rest race-vector
 race-punctual:
 	go test -timeout 40m -race -short $$($(punctual))
 race-rest:
 	go test $(YIELDING) -timeout 40m -race -short $(DEVNETS) $$($(rest) | grep -Ev '$(SERIAL)')
 	go test -count=1 -timeout 40m -race -run Sharded ./cmd/harbor-lab
+race-vector:
 	$(VECTOR) go test -timeout 40m -race -short ./chain ./internal/lanes/... ./internal/shorthash
 
 # What the vector code needs beyond `make test`: the proof of its arithmetic, fuzzing against the library, planted

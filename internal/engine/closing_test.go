@@ -19,6 +19,7 @@ func closingsOf(m *member) []chain.Closing {
 }
 
 func TestOnlyAValidatorThatCannotHaveCommittedALaterBlockClosesALedger(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	require.Empty(t, closingsOf(c.members[0]), "the ledger runs")
 	c.retired = true
@@ -71,6 +72,7 @@ func (c *cluster) closers(members ...*member) map[chain.Hash]int {
 }
 
 func TestALedgerThatRetiresUnderALockIsClosedOnceVotesGetThrough(t *testing.T) {
+	t.Parallel()
 	c := haltWithout(t, chain.KindCommit)
 	locked := c.members[0].Head().Height + 1
 	c.retired, c.loses = true, nil
@@ -79,6 +81,7 @@ func TestALedgerThatRetiresUnderALockIsClosedOnceVotesGetThrough(t *testing.T) {
 }
 
 func TestALedgerIsClosedWhereverInARoundHalfItsValidatorsWereCutOff(t *testing.T) {
+	t.Parallel()
 	for votes := range 24 {
 		c, _ := newConsumerCluster(t)
 		c.until(func() bool { return c.members[0].Head().Height > 2 })
@@ -99,6 +102,7 @@ func TestALedgerIsClosedWhereverInARoundHalfItsValidatorsWereCutOff(t *testing.T
 }
 
 func TestAKeyWithoutASeatSignsNoClosing(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	c.retired = true
 	heir := c.start(chain.NewPrivateKey())
@@ -108,6 +112,7 @@ func TestAKeyWithoutASeatSignsNoClosing(t *testing.T) {
 }
 
 func TestTheClosingsThatAPeerOfTheLastReleaseGossipsAreNoForgery(t *testing.T) {
+	t.Parallel()
 	m := newCluster(t, 4).members[0]
 	require.NoError(t, m.hear(1, &wire.Message{WantClosings: &wire.WantClosings{Last: m.Head().Hash}}))
 	require.NoError(t, m.hear(1, &wire.Message{Closings: &wire.Closings{Last: m.Head().Hash}}))

@@ -17,6 +17,7 @@ import (
 )
 
 func TestRoundsWhoseBlocksAThirdRefusesSlowDown(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 7)
 	for _, m := range c.members[:3] {
 		m.stepped = -time.Hour
@@ -40,6 +41,7 @@ func TestRoundsWhoseBlocksAThirdRefusesSlowDown(t *testing.T) {
 }
 
 func TestAStallDoesNotGrowWhatANodeMustKeep(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 7)
 	for _, m := range c.members[:3] {
 		m.stepped = -time.Hour
@@ -68,6 +70,7 @@ func stallPastKeptRounds(t *testing.T) (*cluster, chain.Statement) {
 }
 
 func TestALateCertificateWhoseBlockAllHaveDroppedLocksNobody(t *testing.T) {
+	t.Parallel()
 	c, prepare := stallPastKeptRounds(t)
 	for round := range uint32(8) {
 		c.until(func() bool { return c.members[0].Status().Round > prepare.Round+round })
@@ -81,6 +84,7 @@ func TestALateCertificateWhoseBlockAllHaveDroppedLocksNobody(t *testing.T) {
 }
 
 func TestALateLockKeepsItsBlockAndBringsItToThoseWhoDroppedIt(t *testing.T) {
+	t.Parallel()
 	c, prepare := stallPastKeptRounds(t)
 	locked, losesPrepares := c.members[:2], c.loses
 	c.pass(time.Second)
@@ -102,6 +106,7 @@ func TestALateLockKeepsItsBlockAndBringsItToThoseWhoDroppedIt(t *testing.T) {
 }
 
 func TestALateLocksBlockIsFlushedByANodeThatDidNotPrepareIt(t *testing.T) {
+	t.Parallel()
 	c, prepare := stallPastKeptRounds(t)
 	m := c.members[slices.IndexFunc(c.members, func(m *member) bool { return !m.wouldRecall(prepare.Block) })]
 	c.alsoLose(func(l letter, message *wire.Message) bool { return l.to == m.index && message.Candidate == nil })
@@ -112,6 +117,7 @@ func TestALateLocksBlockIsFlushedByANodeThatDidNotPrepareIt(t *testing.T) {
 }
 
 func TestAValidatorThatKeepsEightFullBlocksBacksOnlyEmptyOnes(t *testing.T) {
+	t.Parallel()
 	const rounds = 8
 	for _, leads := range []bool{true, false} {
 		c := newCluster(t, 4)
@@ -141,6 +147,7 @@ func TestAValidatorThatKeepsEightFullBlocksBacksOnlyEmptyOnes(t *testing.T) {
 
 // A node forgets a height's blocks only once it signs at the next.
 func TestFullBlocksOfAnEndedHeightDoNotCountAtTheNext(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	m := c.anyBut(c.leaderOf(0))
 	for _, height := range []uint64{3, 4} {

@@ -43,6 +43,7 @@ func (m *member) ageVotes() {
 }
 
 func TestALateLockOfAnOlderProgramDoesNotLoseItsBlock(t *testing.T) {
+	t.Parallel()
 	heightAfterUpgrade := func(locksHaveBlock bool) uint64 {
 		c, prepare := stallPastKeptRounds(t)
 		losesPrepares := c.loses

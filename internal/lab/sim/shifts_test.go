@@ -60,6 +60,7 @@ func (s script) leaveWithStandby(n *node) (mend func()) {
 }
 
 func TestAStandbyVotesWithinFiveSecondsAndThePrimaryGetsItsShiftBack(t *testing.T) {
+	t.Parallel()
 	for name, strike := range hostFailures {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -89,6 +90,7 @@ func TestAStandbyVotesWithinFiveSecondsAndThePrimaryGetsItsShiftBack(t *testing.
 }
 
 func TestALedgerThatNeedsEveryVoteGoesOnWithinFiveSecondsOfASecondFailure(t *testing.T) {
+	t.Parallel()
 	for name, strike := range hostFailures {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -110,6 +112,7 @@ func TestALedgerThatNeedsEveryVoteGoesOnWithinFiveSecondsOfASecondFailure(t *tes
 }
 
 func TestAStandbyKeepsItsShiftWhileThePrimaryReachesNobodyElse(t *testing.T) {
+	t.Parallel()
 	s := newStandbyScript(t, 6)
 	r := s.validators[0].nodes[0].remote
 	mend := s.leaveWithStandby(r.primary)
@@ -134,6 +137,7 @@ func (s script) longestPause(c *chronicle, blocks int) (longest time.Duration) {
 
 // The cut comes at each moment of the primary's wait for its shift, and just after it.
 func TestAStandbyCoversForAPrimaryThatIsCutOffAsItReturns(t *testing.T) {
+	t.Parallel()
 	for i := range 12 {
 		s := newStandbyScript(t, uint64(i))
 		r, down := s.validators[0].nodes[0].remote, s.validators[1].nodes[0].remote
@@ -149,6 +153,7 @@ func TestAStandbyCoversForAPrimaryThatIsCutOffAsItReturns(t *testing.T) {
 }
 
 func TestAStandbyAnswersFromNoOldBlockOnTheWordOfOneWhoLags(t *testing.T) {
+	t.Parallel()
 	s := newStandbyScript(t, 7)
 	standby, laggard := s.validators[0].nodes[0].remote.standby, s.validators[1].nodes[0].remote
 	standby.kill()
@@ -164,6 +169,7 @@ func TestAStandbyAnswersFromNoOldBlockOnTheWordOfOneWhoLags(t *testing.T) {
 }
 
 func TestAStandbyThatStartsInAHaltFindsAQuorumAmongMoreValidatorsThanAFollowerDials(t *testing.T) {
+	t.Parallel()
 	p := calmPlan(28, 1)
 	p.standbys = true
 	s := newScript(t, p)
@@ -177,6 +183,7 @@ func TestAStandbyThatStartsInAHaltFindsAQuorumAmongMoreValidatorsThanAFollowerDi
 }
 
 func TestAStandbySignsTheBlockThatEndsAHalt(t *testing.T) {
+	t.Parallel()
 	for name, strike := range hostFailures {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -202,6 +209,7 @@ func TestAStandbySignsTheBlockThatEndsAHalt(t *testing.T) {
 
 // The signers keep the lock, but only the hosts that have been replaced have its block.
 func TestAStandbyGetsTheLockedBlockFromAHostThatOnlyFollows(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		s := newStandbyScript(t, seed)
 		c := s.provider()
@@ -228,6 +236,7 @@ func TestAStandbyGetsTheLockedBlockFromAHostThatOnlyFollows(t *testing.T) {
 }
 
 func TestRollingBackEveryNodeForksNothingWhileTheSignersAreElsewhere(t *testing.T) {
+	t.Parallel()
 	for _, blocks := range []uint64{1, 5} {
 		s := newStandbyScript(t, blocks)
 		c := s.provider()
@@ -250,6 +259,7 @@ func TestRollingBackEveryNodeForksNothingWhileTheSignersAreElsewhere(t *testing.
 }
 
 func TestAHostThatHasBeenReplacedSaysNothingToAValidatorThatRestarts(t *testing.T) {
+	t.Parallel()
 	s := newStandbyScript(t, 3)
 	r, restarting := s.validators[0].nodes[0].remote, s.validators[1].nodes[0].remote
 	replaced := r.primary.process
@@ -266,6 +276,7 @@ func TestAHostThatHasBeenReplacedSaysNothingToAValidatorThatRestarts(t *testing.
 }
 
 func TestATransactionThatIsSentOnceOutlastsAChangeOfShift(t *testing.T) {
+	t.Parallel()
 	s := newStandbyScript(t, 5)
 	c, r := s.provider(), s.validators[0].nodes[0].remote
 	mend := s.isolate(r.primary)
@@ -277,6 +288,7 @@ func TestATransactionThatIsSentOnceOutlastsAChangeOfShift(t *testing.T) {
 }
 
 func TestAStateInPagesGoesFromShiftToShift(t *testing.T) {
+	t.Parallel()
 	s := newStandbyScript(t, 4, func(p *plan) { p.paging, p.storm = &state.Limits{CacheBytes: 64 << 20, DeltaBytes: 2000}, time.Minute })
 	s.plan.faults, s.plan.faultGap, s.plan.churn = signerFaults, time.Second, 1
 	s.storm()
@@ -285,6 +297,7 @@ func TestAStateInPagesGoesFromShiftToShift(t *testing.T) {
 }
 
 func TestRandomRunsWithStandbysKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	runs := 24
 	if testing.Short() {
 		runs = 4
