@@ -94,7 +94,7 @@ func (n NewLedger) propose(c *app.Context, launcher chain.Address) (*ledgers.Rec
 
 func (n NewLedger) claimLine(c *app.Context, r *ledgers.Record) error {
 	if n.Succession == (chain.Succession{}) {
-		return nil
+		return ledgers.CheckNewCurrency(c)
 	}
 	if err := r.Claim(c, n.Succession, n.HandoverHeight); err != nil {
 		return err

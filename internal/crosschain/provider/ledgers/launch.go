@@ -177,6 +177,7 @@ func (r *Record) Start(c *app.Context) error {
 	r.Slot, r.Launched, r.Inbox.MaturedThrough = slots[0], Now(&c.View), c.Height
 	secured.Set(c, r.ID, struct{}{})
 	r.takeOver(c)
+	r.countCurrency(c)
 	r.enter(c, Running)
 	return r.endWait(c)
 }
