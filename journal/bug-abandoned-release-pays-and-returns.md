@@ -14,4 +14,4 @@ Each stall now renews the time from which counts must be. The provider releases 
 
 **Tests.** `TestATransferIsPaidOnceIfTheBlocksThatReleasedItAreAbandoned` failed before, for a consumer and for the provider. `TestASecondStallHidesNoUsedNumber` and `TestTransfersGoOnWhileEveryBlockIsLate` guard the fix.
 
-**Cost.** One value for each sender, in the state and in each proof. A reader on rules before version 6 records no time, so what it took from such a block can still be paid twice.
+**Cost.** One value for each sender, in the state and in each proof. A reader on rules before version 6 records no time, so what it took from such a block [can still be paid twice](bug-older-reader-paid-twice.md).

@@ -25,7 +25,7 @@ The first design went by counts alone, and hid withheld transfers from every rea
 **The threshold** is new and replaces none. A false alarm only delays transfers, so it is low. It assumes that no quorum of operators replaces a block within that time of its parent,
 and that the reader has taken the lost block's packet by then or never does.
 
-It also assumes one forced loss at a time. If the block that sorts out used numbers is itself read and given up, those transfers can be taken for delivered. That is by reasoning, and was not run.
+The block that sorts out used numbers may [itself be read and given up](bug-second-abandon-loses-transfer.md). A reader on version 5 of the rules records no time, and [can be paid twice](bug-older-reader-paid-twice.md).
 
 **Cost.** After a stall, the provider's transfers wait for one more packet from the other side, one or two blocks. That block moves all that was withheld. Each transfer reads one more value.
 A block that takes transfers writes one more for each sender, and each proof of transfers holds one more.

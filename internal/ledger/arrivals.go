@@ -100,8 +100,12 @@ func (b *Block) Settle(taken app.Intake, asOf chain.Time) {
 	}
 }
 
-// NoteTakenFrom records that a consumer has taken transfers from the provider's block of a time.
-func (b *Block) NoteTakenFrom(at chain.Time) { b.execution.run.NoteTakenFrom(b.Context, at) }
+// NoteTaken records that a consumer has just taken the first of Arriving.
+func (b *Block) NoteTaken() {
+	own := app.DatingOf(&b.View)
+	own.Advance(b.Port().Received-1, b.ArrivingFrom, b.ArrivingDating)
+	b.execution.run.SetDating(b.Context, own)
+}
 
 // Confirm forgets the first count transfers that the ledger sent, which the provider has taken.
 func (b *Block) Confirm(count uint64) { b.execution.run.Confirm(b.Context, count) }

@@ -54,8 +54,9 @@ type Block struct {
 	Arriving []chain.Transfer
 	// Freed counts the ledger's own transfers that the block has confirmed.
 	Freed int
-	// ArrivingFrom is the time of the provider's block that proves them.
-	ArrivingFrom chain.Time
+	// ArrivingFrom is the time of the provider's block that proves them, and ArrivingDating is the provider's in that block.
+	ArrivingFrom   chain.Time
+	ArrivingDating *app.Dating
 	// Taken is where Deliver leaves what the provider had taken at TakenAsOf, for End to settle what is withheld.
 	Taken     *app.Intake
 	TakenAsOf chain.Time

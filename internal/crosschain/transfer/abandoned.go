@@ -19,8 +19,8 @@ var (
 	withheldSince = app.NewMap[chain.Asset, chain.Time]("withheld-since")
 	// withheld continues their queues.
 	withheld = app.NewMap[queueKey, app.Withheld]("withheld")
-	// takenFrom is the time of the block from which the provider last took a line's transfer.
-	takenFrom = app.NewMap[chain.Asset, chain.Time]("taken-from")
+	// datings say from which of a line's blocks the provider has taken transfers.
+	datings = app.NewMap[chain.Asset, app.Dating]("taken-from")
 )
 
 // BeginProvider comes first in each of the provider's blocks.
@@ -40,22 +40,22 @@ func withholdsFrom(v *app.View, reader chain.LedgerID) bool {
 	return v.Rules >= chain.GuardedRules && withheldSince.Has(v, ledgers.CurrencyOf(v, reader))
 }
 
-func (b *Batch) intake() app.Intake { return app.Intake{Count: b.Received, From: b.TakenFrom} }
+func (b *Batch) intake() app.Intake { return app.Intake{Count: b.Received, Dating: b.Dating} }
 
-func (b *Batch) readTakenFrom(v *app.View, fromQueue bool) chain.Time {
+func (b *Batch) readDating(v *app.View, fromQueue bool) app.Dating {
 	if !fromQueue {
-		return app.TakenFrom(v)
+		return app.DatingOf(v)
 	}
-	at, _ := takenFrom.Get(v, b.Currency)
-	return at
+	d, _ := datings.Get(v, b.Currency)
+	return d
 }
 
-// lastTakenBy is readTakenFrom on the receiver's own state.
+// lastTakenBy returns the time of the block from which the receiver, whose state it reads, last took a transfer.
 func (b *Batch) lastTakenBy(v *app.View) chain.Time {
 	if v.Rules < chain.GuardedRules {
 		return 0
 	}
-	return b.readTakenFrom(v, v.Ledger == chain.ProviderID)
+	return b.readDating(v, v.Ledger == chain.ProviderID).From
 }
 
 // withheldBytes is how much more a withheld transfer takes in a proof, for its two times and its longer key.
@@ -112,37 +112,68 @@ func (h *hub) release(l *line, batch *Batch, since chain.Time) {
 	for offered > l.Confirmed && withheld.Has(h.c, queueKey{l.currency, offered - 1}) {
 		offered--
 	}
-	// The line has these already, from a block that released them and was given up.
-	offered = h.offerWhile(l, offered, min(taken.Count, l.Sent), 0, taken.Covers)
-	h.confirm(l, taken.Count)
+	offered = h.confirmCovered(l, offered, taken)
+	if batch.Time > since && taken.Dating != nil {
+		// A block that was given up had moved the queue along, and the line has read on from there.
+		for _, b := range taken.Dating.Breaks {
+			if offered == l.Confirmed && offered < b.Count && b.Count-offered <= 2*QueueRoom {
+				h.moveAlong(l, b.Count-offered)
+				offered = h.confirmCovered(l, b.Count, taken)
+			}
+		}
+	}
 	skipped := min(taken.Count-min(taken.Count, offered), 2*QueueRoom)
 	next, isWaiting := withheld.Get(h.c, queueKey{l.currency, offered})
 	switch {
 	case batch.Time <= since:
 		if skipped == 0 {
 			// Otherwise a provider whose every block is late would send nothing.
-			h.offerWhile(l, offered, l.Sent, 0, func(w *app.Withheld) bool { return w.At < batch.Time })
+			h.offerWhile(l, offered, l.Sent, func(_ uint64, w *app.Withheld) bool { return w.At < batch.Time })
 		}
 	case skipped > 0 && l.Confirmed < offered:
 		// A queue has no gaps, so the next packet must confirm the rest first.
-	case skipped > 0 && isWaiting && next.At < since && taken.From == nil:
+	case skipped > 0 && isWaiting && next.At < since && taken.Dating == nil:
 		// The line may have it already, and this proof does not say.
 	default:
-		h.offerWhile(l, offered, l.Sent, skipped, func(*app.Withheld) bool { return true })
-		l.Sent, l.Confirmed = l.Sent+skipped, l.Confirmed+skipped
+		h.moveAlong(l, skipped)
+		h.offerWhile(l, offered+skipped, l.Sent, func(uint64, *app.Withheld) bool { return true })
 		withheldSince.Delete(h.c, l.currency)
 	}
 }
 
-// offerWhile moves withheld transfers to the queue, skipped places further on, and returns the place at which it stopped.
-func (h *hub) offerWhile(l *line, place, end, skipped uint64, isDue func(*app.Withheld) bool) uint64 {
+// confirmCovered drops the withheld transfers that a line has already, from a block that released them and was given up.
+// It returns the place of the first that is left.
+func (h *hub) confirmCovered(l *line, place uint64, taken app.Intake) uint64 {
+	place = h.offerWhile(l, place, min(taken.Count, l.Sent), taken.Covers)
+	h.confirm(l, taken.Count)
+	return place
+}
+
+// moveAlong passes over some places of a queue in which all is withheld.
+func (h *hub) moveAlong(l *line, skipped uint64) {
+	if skipped == 0 {
+		return
+	}
+	for after := l.Sent; after > l.Confirmed; after-- {
+		w, _ := withheld.Get(h.c, queueKey{l.currency, after - 1})
+		withheld.Delete(h.c, queueKey{l.currency, after - 1})
+		withheld.Set(h.c, queueKey{l.currency, after - 1 + skipped}, w)
+	}
+	l.Sent, l.Confirmed = l.Sent+skipped, l.Confirmed+skipped
+	own, _ := datings.Get(h.c, l.currency)
+	own.PassedAt = h.c.Time
+	datings.Set(h.c, l.currency, own)
+}
+
+// offerWhile moves withheld transfers to the queue, and returns the place at which it stopped.
+func (h *hub) offerWhile(l *line, place, end uint64, isDue func(place uint64, w *app.Withheld) bool) uint64 {
 	for ; place < end; place++ {
 		w, _ := withheld.Get(h.c, queueKey{l.currency, place})
-		if !isDue(&w) {
+		if !isDue(place, &w) {
 			break
 		}
 		withheld.Delete(h.c, queueKey{l.currency, place})
-		queues.Set(h.c, queueKey{l.currency, place + skipped}, w.Transfer)
+		queues.Set(h.c, queueKey{l.currency, place}, w.Transfer)
 	}
 	return place
 }

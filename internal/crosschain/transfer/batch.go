@@ -52,8 +52,8 @@ type Batch struct {
 	Confirmed uint64
 	// Time is that of the header which proves it.
 	Time chain.Time
-	// TakenFrom is the time of the receiver's block from which the sender last took a transfer, if the proof has it.
-	TakenFrom *chain.Time
+	// Dating says from which of the receiver's blocks the sender has taken transfers, if the proof has it.
+	Dating *app.Dating
 	// Rules is the sender's version, if the provider awaits a proof of it.
 	Rules uint32
 	// Transfers follow those that the receiver has taken.
@@ -84,7 +84,7 @@ func (b *Batch) readOffer(v *app.View, to Place, fromQueue bool, lastTakenFrom c
 	room, isGuarded := limitOf(to.Rules, to.Ledger), to.Rules >= chain.GuardedRules
 	if isGuarded {
 		// This keeps it in the proof.
-		b.readTakenFrom(v, fromQueue)
+		b.readDating(v, fromQueue)
 	}
 	if isGuarded && !fromQueue {
 		b.readWithheld(v, to.Received, lastTakenFrom, room)
@@ -194,8 +194,8 @@ func Unpack(v *app.View, packet *chain.Packet) (*chain.Packet, *Batch, error) {
 		return log, nil, nil
 	}
 	if v.Rules >= chain.GuardedRules {
-		if at := batch.readTakenFrom(sender, fromQueue); proven.Err() == nil {
-			batch.TakenFrom = &at
+		if d := batch.readDating(sender, fromQueue); proven.Err() == nil {
+			batch.Dating = &d
 		}
 	}
 	// A proof may end anywhere, since the receiver may have gone on while the relay fetched it.
@@ -222,7 +222,7 @@ func Accept(b *ledger.Block, batch *Batch) {
 	b.Confirm(paced(b, batch.Received))
 	b.Freed += int(b.Port().Confirmed - before)
 	if len(batch.Transfers) > len(b.Arriving) {
-		b.Arriving, b.ArrivingFrom = batch.Transfers, batch.Time
+		b.Arriving, b.ArrivingFrom, b.ArrivingDating = batch.Transfers, batch.Time, batch.Dating
 	}
 }
 
@@ -264,7 +264,7 @@ func Receive(b *ledger.Block, retiring bool) {
 			break
 		}
 		if i == 0 && b.Rules >= chain.GuardedRules && b.Ledger != chain.ProviderID {
-			b.NoteTakenFrom(b.ArrivingFrom)
+			b.NoteTaken()
 		}
 	}
 	b.Proclaim()

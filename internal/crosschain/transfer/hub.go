@@ -66,7 +66,9 @@ func Route(c *app.Context, batch *Batch) {
 		h.route(from, t, batch.Supply)
 	}
 	if c.Rules >= chain.GuardedRules && from.currency != chain.ProviderID && from.Received > from.stored.Received {
-		takenFrom.Set(c, from.currency, batch.Time)
+		own, _ := datings.Get(c, from.currency)
+		own.Advance(from.stored.Received, batch.Time, batch.Dating)
+		datings.Set(c, from.currency, own)
 	}
 	for _, l := range h.lines {
 		if l.Link != l.stored {

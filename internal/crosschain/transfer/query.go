@@ -69,7 +69,7 @@ type Passage struct {
 	Destination Link `json:"destination"`
 	// Taken is the number of the origin's last transfer that the destination has confirmed.
 	Taken uint64 `json:"taken"`
-	// TakenFromMs is the time of the origin's block from which the provider last took a transfer.
+	// TakenFromMs is the time of the origin's block from which the provider took the transfer with that number, or a later time.
 	TakenFromMs uint64 `json:"taken_from_ms,omitempty"`
 	// Refusal is set while the provider holds the transfer on its way back.
 	Refusal string `json:"refusal,omitempty"`
@@ -85,8 +85,8 @@ var PassageQuery = app.NewQuery("passage", func(v *app.View, r PassageRequest) (
 	p.Destination, _ = links.Get(v, destination)
 	p.Taken, _ = taken.Get(v, pair{destination, r.Origin})
 	if v.Rules >= chain.GuardedRules {
-		at, _ := takenFrom.Get(v, r.Origin)
-		p.TakenFromMs = uint64(at)
+		d, _ := datings.Get(v, r.Origin)
+		p.TakenFromMs = uint64(d.Latest(r.Number - 1))
 	}
 	p.Refusal, _ = returning.Get(v, r.TransferID)
 	p.Queued = v.Rules >= chain.FairRules && queued.Has(v, r.TransferID) ||
