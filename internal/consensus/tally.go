@@ -28,8 +28,8 @@ type Tally struct {
 	verify    func([]chain.Signed) (bad []int)
 	// forgeries counts the bad signatures of each signer.
 	forgeries map[uint16]int
-	// late has each signer's last vote of each kind that came for a round no longer kept.
-	late map[lateKey]*lateVote
+	// late has each signer's votes of rounds that are no longer kept.
+	late map[lateKey]*lateVotes
 }
 
 // mostForgeries is how many bad signatures a member may have checked at one height. Its lone votes are
@@ -46,6 +46,8 @@ type boxKey struct {
 
 // A box has one place for each member's vote of one kind and round.
 type box struct {
+	// subject is what its votes have in common, which is all but the block.
+	subject chain.Statement
 	ballots []ballot
 	power   map[chain.Hash]uint64
 }
@@ -68,7 +70,7 @@ const (
 
 // NewTally starts an empty tally, which checks batches of votes with verify.
 func NewTally(domain chain.Domain, set *chain.Set, verify func([]chain.Signed) (bad []int)) *Tally {
-	return &Tally{domain: domain, set: set, boxes: map[boxKey]*box{}, verify: verify, forgeries: map[uint16]int{}, late: map[lateKey]*lateVote{}}
+	return &Tally{domain: domain, set: set, boxes: map[boxKey]*box{}, verify: verify, forgeries: map[uint16]int{}, late: map[lateKey]*lateVotes{}}
 }
 
 // Set returns the height's validators.
@@ -77,17 +79,24 @@ func (t *Tally) Set() *chain.Set { return t.set }
 // Reach moves the window of rounds that are kept.
 func (t *Tally) Reach(round uint32) {
 	t.round = max(t.round, round)
+	var old []boxKey
 	for key := range t.boxes {
-		if key.round+keptRounds < t.round {
-			delete(t.boxes, key)
+		if t.isLate(key.round) {
+			old = append(old, key)
 		}
+	}
+	// In order, so that the newer of two rounds gets a place that they share.
+	slices.SortFunc(old, func(a, b boxKey) int { return cmp.Or(cmp.Compare(a.round, b.round), cmp.Compare(a.kind, b.kind)) })
+	for _, key := range old {
+		t.watchBox(t.boxes[key])
+		delete(t.boxes, key)
 	}
 }
 
 func (t *Tally) box(s *chain.Statement) *box {
 	key := boxKey{s.Round, s.Kind}
 	if t.boxes[key] == nil {
-		t.boxes[key] = &box{ballots: make([]ballot, t.set.Len()), power: map[chain.Hash]uint64{}}
+		t.boxes[key] = &box{subject: *s, ballots: make([]ballot, t.set.Len()), power: map[chain.Hash]uint64{}}
 	}
 	return t.boxes[key]
 }
@@ -98,8 +107,8 @@ func (t *Tally) Add(vote *chain.Vote) {
 	case t.forgeries[vote.Signer] >= mostForgeries:
 	case t.Keeps(vote.Round):
 		t.add(vote, unchecked)
-	case vote.Round < t.round:
-		t.watchLate(vote)
+	case t.isLate(vote.Round):
+		t.watchLate(vote, unchecked)
 	}
 }
 
@@ -107,12 +116,17 @@ func (t *Tally) Add(vote *chain.Vote) {
 func (t *Tally) Keeps(round uint32) bool { return round <= t.round+1 && round+keptRounds >= t.round }
 
 // AddGenuine takes a vote whose signature has been checked.
-func (t *Tally) AddGenuine(vote *chain.Vote) { t.add(vote, genuine) }
+func (t *Tally) AddGenuine(vote *chain.Vote) {
+	if t.isLate(vote.Round) {
+		t.watchLate(vote, genuine)
+	}
+	t.add(vote, genuine)
+}
 
 // AddCertificate takes the votes of a certificate that has been checked.
 func (t *Tally) AddCertificate(c *chain.Certificate) {
 	for vote := range c.Votes() {
-		t.add(&vote, genuine)
+		t.AddGenuine(&vote)
 	}
 }
 
