@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/chain"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 )
@@ -58,4 +60,27 @@ func TestNoPacketMovesALedgerThatIsKnownToBeRetired(t *testing.T) {
 
 	c.retired = false
 	c.reach(last + 1)
+}
+
+// A star's leaf is one link from its hub, which alone hears a third of the power.
+func TestAPacketEndsAHaltTwoLinksFromTheHub(t *testing.T) {
+	c, n := newHaltedStarOf(t, 10)
+	hub, leaf, far := c.members[0], c.members[1], c.members[2]
+	c.unlink(far, hub)
+	c.link(far, leaf)
+	c.pass(15 * time.Second)
+	require.False(t, leaf.CaughtUp())
+	require.True(t, leaf.Turn())
+	last := hub.Head().Height
+	n.Now = far.Now()
+	require.NoError(t, n.Provider.MakeBlock())
+	packet := &chain.Packet{CertifiedHeader: n.Provider.Last().CertifiedHeader, After: n.Consumer("quill").Genesis.Updates}
+
+	isWanted, err := far.Turn(), far.deliver(&chain.Delivery{Packet: packet})
+	c.pass(15 * time.Second)
+	knownbug.Expect(t, "far-node-takes-no-packet", func(t require.TestingT) {
+		require.True(t, isWanted)
+		require.NoError(t, err)
+		require.Greater(t, hub.Head().Height, last)
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 )
@@ -76,6 +77,15 @@ func TestALockThatKeepsTheSetLeavesAStalledLedgerReadable(t *testing.T) {
 		require.True(t, left[0].CaughtUp())
 	}
 	require.EqualValues(t, 3, left[0].Head().Height)
+}
+
+func TestHalfOfBothSetsKeepsALedgerReadableThatStallsAsStakeMoves(t *testing.T) {
+	c, left := cutAfterCommit(t, 1)
+	c.pass(10 * time.Second)
+	head := c.members[3].Head()
+	require.NotEqual(t, head.Signers.Hash(), head.NextSigners.Hash())
+	require.EqualValues(t, 4, head.Height, "no later block can be made without them")
+	knownbug.Expect(t, "stall-amid-stake-move-unreadable", func(t require.TestingT) { require.True(t, left[0].CaughtUp()) })
 }
 
 func TestANodeWithoutASeatThatStartsBehindACutServes(t *testing.T) {

@@ -149,13 +149,15 @@ func TestAHaltedNodeThatHearsNobodyWantsNoPacket(t *testing.T) {
 }
 
 // newHaltedStar returns seven validators that are linked only to the first.
-func newHaltedStar(t *testing.T) (*cluster, *ledgertest.Network) {
-	n := ledgertest.New(t, ledgertest.Config{Stakes: ledgertest.Equal(7, 1000), Accounts: []string{"alice"}, Consumers: []string{"quill"}})
+func newHaltedStar(t *testing.T) (*cluster, *ledgertest.Network) { return newHaltedStarOf(t, 7) }
+
+func newHaltedStarOf(t *testing.T, validators int) (*cluster, *ledgertest.Network) {
+	n := ledgertest.New(t, ledgertest.Config{Stakes: ledgertest.Equal(validators, 1000), Accounts: []string{"alice"}, Consumers: []string{"quill"}})
 	grants := []firststate.Grant{{Account: ledgertest.Address("alice"), Amount: ledgertest.Funds}}
-	for i := range 7 {
+	for i := range validators {
 		grants = append(grants, firststate.Grant{Account: ledgertest.Address(ledgertest.Validator(i)), Amount: ledgertest.Funds})
 	}
-	c := newClusterOf(t, 7, func() (ledger.Rules, *chain.Genesis, *state.Tree) {
+	c := newClusterOf(t, validators, func() (ledger.Rules, *chain.Genesis, *state.Tree) {
 		return n.Consumer("quill").Rules(), n.Consumer("quill").Genesis, must(firststate.Build(grants))
 	})
 	for i, leaf := range c.members[1:] {
