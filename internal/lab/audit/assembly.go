@@ -21,10 +21,10 @@ type assembly struct {
 	// open has each validator's votes, oldest first.
 	open map[string][]standingVote
 	// passed motions wait for their height.
-	passed   []provider.Motion
-	votedOut map[chain.LedgerID]bool
-	// newestTerms is the id of the last motion on each ledger's terms that was carried out.
-	newestTerms map[chain.LedgerID]chain.Hash
+	passed    []provider.Motion
+	votedOut  map[chain.LedgerID]bool
+	terms     *termsBook
+	consumers map[chain.LedgerID]*consumer
 	// decided is the last block whose votes have been counted.
 	decided uint64
 }
@@ -35,8 +35,8 @@ type standingVote struct {
 	cast   chain.Time
 }
 
-func newAssembly(settings *chain.Settings) *assembly {
-	return &assembly{settings: settings, open: map[string][]standingVote{}, votedOut: map[chain.LedgerID]bool{}, newestTerms: map[chain.LedgerID]chain.Hash{}}
+func newAssembly(settings *chain.Settings, terms *termsBook, consumers map[chain.LedgerID]*consumer) *assembly {
+	return &assembly{settings: settings, open: map[string][]standingVote{}, votedOut: map[chain.LedgerID]bool{}, terms: terms, consumers: consumers}
 }
 
 func (a *assembly) vote(b *block, ballot provider.Ballot) error {
@@ -52,8 +52,8 @@ func (a *assembly) vote(b *block, ballot provider.Ballot) error {
 		own = own[max(len(own)-earlyVotes, 0):]
 	}
 	a.open[ballot.Validator] = own
-	// A vote on terms or a retirement may have been for what was already so, which the audit cannot always tell.
-	sure := slices.DeleteFunc(slices.Clone(own), func(v standingVote) bool { return v.motion.Terms != nil || v.motion.Retire != nil })
+	// Under these rules a vote on terms may concern a gap or a module, so the audit cannot always tell whether it was kept.
+	sure := slices.DeleteFunc(slices.Clone(own), func(v standingVote) bool { return v.motion.Terms != nil })
 	if len(sure) > mostVotes {
 		return fmt.Errorf("%s has %d votes open", ballot.Validator, len(sure))
 	}
@@ -68,9 +68,10 @@ func (a *assembly) isSettled(motion provider.Motion, id chain.Hash) bool {
 	case motion.AtHeight > a.decided+1:
 		return false
 	case motion.Retire != nil:
-		return a.votedOut[*motion.Retire]
+		c := a.consumers[*motion.Retire]
+		return a.votedOut[*motion.Retire] || c != nil && c.noticed > 0
 	case motion.Terms != nil:
-		return a.newestTerms[motion.Terms.Ledger] == id
+		return a.terms.isAlreadySo(motion)
 	}
 	return *a.amended(motion, chain.FirstRules) == *a.settings
 }
@@ -93,6 +94,7 @@ func (a *assembly) amended(motion provider.Motion, rules uint32) *chain.Settings
 // decide carries out what a quorum of a block's signers has voted for.
 func (a *assembly) decide(b *block, signers *chain.Set) {
 	a.decided = b.Height
+	a.terms.launchAt(b.Height)
 	power := map[chain.Hash]uint64{}
 	for name, own := range a.open {
 		seat, seated := signers.ByName(name)
@@ -119,7 +121,7 @@ func (a *assembly) decide(b *block, signers *chain.Set) {
 		case motion.Retire != nil:
 			a.votedOut[*motion.Retire] = true
 		case motion.Terms != nil:
-			a.newestTerms[motion.Terms.Ledger] = motion.ID()
+			a.terms.carryOut(motion)
 		default:
 			a.settings = a.amended(motion, b.rules)
 		}

@@ -66,7 +66,7 @@ func providerCheckers(r *record, launches []launch, claims []provider.Penalty) (
 	for _, l := range launches {
 		t.consumers[l.id] = &consumer{name: l.name, launched: l.height, acknowledged: l.height, headers: map[uint64]chain.Hash{}, lineage: l.lineage}
 	}
-	votes := newAssembly(settings)
+	votes := newAssembly(settings, newTermsBook(r.first, launches), t.consumers)
 	present := &attendance{counter: counter{invariant: Innocence}, timeline: t}
 	brought := &inbox{counter{invariant: Quorum}, t, stake, map[charge][]*proof{}, map[chain.LedgerID]bool{}}
 	slashes := &penalties{

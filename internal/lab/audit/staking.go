@@ -85,6 +85,11 @@ func (s *staking) enter(b *block, sender chain.Address, operation chain.Operatio
 		return with(operation, func(n provider.ValidatorName) error {
 			return operate(n.Validator, func(v *validator) { v.unjail(height, b.rules) })
 		})
+	case provider.Launch.Kind():
+		return with(operation, func(n provider.NewLedger) error {
+			s.assembly.terms.ask(n)
+			return nil
+		})
 	case provider.Vote.Kind():
 		return with(operation, func(ballot provider.Ballot) error {
 			if err := operate(ballot.Validator, func(*validator) {}); err != nil {

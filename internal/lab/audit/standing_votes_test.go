@@ -70,3 +70,61 @@ func TestAVotePastTheLimitIsCaught(t *testing.T) {
 	r.certified, own.history.Txs, own.all[len(own.all)-1].results[0].Failure = true, nil, ""
 	r.requireViolation(t, Stake, "votes open")
 }
+
+// The third rules keep eight votes of a validator, and the provider keeps none for what is already so.
+func TestAVoteForWhatIsAlreadySoDisplacesNone(t *testing.T) {
+	feeOf := func(l *ledgertest.Ledger, fee uint64) provider.Motion {
+		return provider.Motion{Terms: &provider.TermsChange{Ledger: l.ID(), Fee: &fee}}
+	}
+	priceOf := func(l *ledgertest.Ledger, price string) provider.Motion {
+		motion := motionFor("state_price", price)
+		motion.Terms = &provider.TermsChange{Ledger: l.ID()}
+		return motion
+	}
+	for name, alreadySo := range map[string]func(*recording) provider.Motion{
+		"the provider's fee": func(r *recording) provider.Motion { return feeOf(r.net.Provider, r.net.Provider.Genesis.Terms.Fee) },
+		"a founded ledger's fee": func(r *recording) provider.Motion {
+			return feeOf(r.net.Consumer("quill"), r.net.Consumer("quill").Genesis.Terms.Fee)
+		},
+		"a launched ledger's fee": func(r *recording) provider.Motion {
+			launch := r.net.NewLedger("tessel")
+			launch.Terms.Fee = 17
+			tessel := r.net.LaunchAs(launch)
+			r.firsts["tessel"] = stateOf(t, tessel)
+			return feeOf(tessel, 17)
+		},
+		"a price from before the last change": func(r *recording) provider.Motion {
+			quill := r.net.Consumer("quill")
+			r.net.Pass(priceOf(quill, "5"))
+			r.net.Pass(feeOf(quill, 17))
+			return priceOf(quill, "5")
+		},
+		"the retirement of an overdue ledger": func(r *recording) provider.Motion {
+			quill := r.net.Consumer("quill")
+			quill.Stopped = true
+			r.net.RunUntil(chain.Minute, func() bool {
+				return ledgertest.Ask(r.net.Provider, provider.LedgerQuery, provider.LedgerRequest{Name: "quill"}).State != provider.StateRunning
+			})
+			return provider.Motion{Retire: new(quill.ID())}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := withShortPeriods(chain.FairRules)
+			config.Consumers = []string{"quill"}
+			r := found(t, config)
+			n, idle, smaller := r.net, alreadySo(r), motionFor("max_validators", "3")
+			n.Do("v0", voteOf("v0", smaller))
+			for i := range 7 {
+				n.Do("v0", voteOf("v0", motionFor("max_validators", fmt.Sprint(10+i))))
+			}
+			n.Do("v0", voteOf("v0", idle))
+			n.Do("v1", voteOf("v1", smaller))
+			n.Do("v2", voteOf("v2", smaller))
+			n.Step()
+			require.Equal(t, 3, n.Provider.Head().NextSigners.Len())
+			r.take(t)
+			_, err := r.audit()
+			require.NoError(t, err)
+		})
+	}
+}

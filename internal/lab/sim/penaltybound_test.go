@@ -15,6 +15,20 @@ import (
 // The bounds are those of docs/promises.md.
 func TestRecordedEvidenceBansWithinThreeBlocksOfTheRelaysReturnAndSlashesFiveLater(t *testing.T) {
 	t.Parallel()
+	requirePenaltyBound(t, func(script) {})
+}
+
+// A leader that is down costs a round and no block, so the bounds stay as they are.
+func TestThePenaltyBoundHoldsWhileAValidatorIsDown(t *testing.T) {
+	t.Parallel()
+	requirePenaltyBound(t, func(s script) {
+		for _, l := range s.ledgers {
+			l.nodes[3].kill()
+		}
+	})
+}
+
+func requirePenaltyBound(t *testing.T, fault func(script)) {
 	for phase := time.Duration(0); phase < time.Second; phase += 125 * time.Millisecond {
 		s := newScript(t, calmPlan(4, 1))
 		source, consumer, culprit := s.provider(), s.ledgers[1], s.validators[3]
@@ -23,6 +37,7 @@ func TestRecordedEvidenceBansWithinThreeBlocksOfTheRelaysReturnAndSlashesFiveLat
 		culprit.cheat = func(*end, *wire.Message) bool { return false }
 		require.NoError(t, port{consumer.nodes[0].process}.Deliver(t.Context(), consumer.doubleSign(culprit, consumer.height())))
 		s.await("the consumer records it", func() bool { return consumer.newest().Header.Log.Length > 0 })
+		fault(s)
 		s.grow(source, 2)
 		s.pass(phase)
 		require.False(t, s.stake.IsPunished(culprit.name))
