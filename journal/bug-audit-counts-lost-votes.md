@@ -9,7 +9,7 @@ It also passed a provider that took a 65th open vote.
 
 **Fix.** It keeps each validator's votes in order, with the lapse and both limits.
 
-**What is left.** The audit does not know a ledger's terms, so it cannot always tell that a vote on them, or on a retirement, was for what was already so. It never counts those toward the limit of 64. Under rules 3 it can count one toward the eight, wrongly.
+**What is left.** The audit does not know a ledger's terms, so it cannot always tell that a vote on them, or on a retirement, was for what was already so. It never counts those toward the limit of 64. Under rules 3 it can count one toward the eight, wrongly, which [is now fixed](bug-audit-counts-idle-votes.md).
 It does not model the limit on the bytes of votes, or those on motions that wait or are due together.
 
 **Tests.** `TestAVoteThatWasLostMakesNoQuorum` and `TestAVotePastTheLimitIsCaught` failed without the fix.

@@ -10,6 +10,6 @@
 
 Having the lab sign at the present round, the other suggestion, would only have hidden the gap.
 
-**Tests.** `TestADoubleSignInARoundThatIsNoLongerKeptIsNoticed` and `TestOldRoundsCostOneVoteAndOnePairOfChecksForEachSignerAndKind`.
+**Tests.** `TestADoubleSignInARoundThatIsNoLongerKeptIsNoticed` and `TestOldRoundsCostOnePairOfChecksForEachSignerAndKind`.
 
-**Cost.** At most one vote for each signer and kind at each watched height, and nothing at a height of five rounds or fewer. Bounds remain, and the promise states them: eight heights back, and in an old round both votes must come late, from the signer's own link, with no other of that kind between them.
+**Cost.** At most one vote for each signer and kind at each watched height, and nothing at a height of five rounds or fewer. Bounds remain, and the promise states them: eight heights back, and in an old round both votes must come late, from the signer's own link, with no other of that kind between them. [A later fix](bug-old-votes-forgotten.md) lifted most of that.
