@@ -21,7 +21,8 @@ trap 'kill "${started[@]}" 2>/dev/null; wait; rm -rf "$work"' EXIT
 
 pinned=() cores=${CORES:-0}
 [ "$cores" = 0 ] || taskset -cp "$((count * cores))-$(($(nproc) - 1))" $$ >/dev/null
-"$programs/regions" -prefix "$prefix" >"$work/regions" & started+=($!)
+# With only its share of a full machine, the network itself would hold packets back for seconds.
+env -u GOMAXPROCS nice -n -20 "$programs/regions" -prefix "$prefix" >"$work/regions" & started+=($!)
 for _ in $(seq 50); do [ -s "$work/regions" ] || sleep 0.1; done
 inside() { ip netns exec "$prefix$1" "${@:2}"; }
 
