@@ -20,3 +20,5 @@ Then came 100 validators, with a seventh of the processor that each of the 150 h
 
 **What this does not show.** The start of 150 left no logs, so it is only likely that it had this cause. The audit of five minutes ran on separate machines, without that process, and stays untraced.
 By reading, each of its requests for a page ends within 20 s, but it may try every node in turn.
+
+**The tests.** The three of `client` each passed ten runs under the race detector, on four cores that the simulator's tests also used. They are unchanged, and their one failure stays untraced. The TypeScript test was not repeated.

@@ -76,8 +76,11 @@ func (h *hijacker) act() {
 }
 
 func TestNoOrderOfVotesOnDeadAndFinalParentsGetsADoubleSign(t *testing.T) {
-	onDead, refusals := 0, 0
-	for seed := range uint64(60) {
+	onDead, refusals, seeds := 0, 0, uint64(60)
+	if testing.Short() {
+		seeds = 10
+	}
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			b, _ := newBench(t)
 			b.commit(1)
