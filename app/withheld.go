@@ -107,17 +107,17 @@ func (r *Run) Withhold(c *Context) { withheldSince.Set(c.bank(), struct{}{}, c.T
 
 // Settle ends the oldest transfer that is withheld, if the provider has counted its number. It confirms one that the
 // provider has taken, and takes back one whose number is used. React is as for Receive.
-func (r *Run) Settle(c *Context, taken Intake, react func(chain.Transfer, int64) error) (found bool) {
+func (r *Run) Settle(c *Context, taken Intake, react func(chain.Transfer, int64) error) (found, isUsed bool) {
 	bank, position := c.bank(), c.Port().Confirmed
 	w, found := withheld.Get(bank, position)
 	if !found || position >= taken.Count || taken.Dating == nil {
-		return false
+		return false, false
 	}
 	t := w.Transfer
 	if withheld.Delete(bank, position); taken.Covers(position, &w) {
 		outgoing.Set(bank, position, t)
 		r.Confirm(c, position+1)
-		return true
+		return true, false
 	}
 	c.changePort(func(_ *Context, port *Port) { port.Confirmed++ })
 	own := DatingOf(&c.View)
@@ -126,14 +126,14 @@ func (r *Run) Settle(c *Context, taken Intake, react func(chain.Transfer, int64)
 	if t.Refusal != "" {
 		// It is another ledger's, on its way back, and has that one's number.
 		c.post(&t)
-		return true
+		return true, true
 	}
 	if !t.IsDecree(c.Rules) {
 		noteConfirmed(bank, &t)
 	}
 	t.Refusal = ErrNumberUsed.code
 	r.take(c, t, func(growth int64) error { return react(t, growth) })
-	return true
+	return true, true
 }
 
 // Release ends the withholding, unless some transfer is yet to be settled.

@@ -87,13 +87,16 @@ func (b *Block) FollowsStall() bool {
 	return b.Rules >= chain.GuardedRules && b.Time.Since(b.execution.head.Time) > b.Previous.Settings.BlockInterval+leastStall
 }
 
-// Settle confirms or returns as many as the block has room for of the withheld transfers whose numbers the provider has
-// counted. If that count is from after the stall, and none of them is left, the withholding ends. A role calls it in End.
+// Settle confirms the withheld transfers whose numbers the provider has counted, or returns them as far as the block has
+// room. If that count is from after the stall, and none of them is left, the withholding ends. A role calls it in End.
 func (b *Block) Settle(taken app.Intake, asOf chain.Time) {
 	x := b.execution
 	refund := func(t chain.Transfer, credited int64) error { return b.welcome(t, nil, credited) }
-	for !x.arrivals.isFull(b.Rules, b.Ledger) && x.run.Settle(b.Context, taken, refund) {
-		x.arrivals.count++
+	for found, isUsed := true, false; found && !x.arrivals.isFull(b.Rules, b.Ledger); {
+		// The exit's size bounds those that are only confirmed. If they took room too, a flood would keep all arrivals out.
+		if found, isUsed = x.run.Settle(b.Context, taken, refund); isUsed {
+			x.arrivals.count++
+		}
 	}
 	if asOf > app.WithheldSince(&b.View) {
 		x.run.Release(b.Context, taken.Count)

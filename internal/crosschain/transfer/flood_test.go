@@ -148,3 +148,23 @@ func TestAPacketOfTheLargestTransfersIsTaken(t *testing.T) {
 	}
 	require.Greater(t, w.quill.Balance("alice"), uint64(ledgertest.Funds-4096))
 }
+
+func TestAFloodThatOutlastsAStallKeepsNoArrivalOut(t *testing.T) {
+	w := newWorld(t, chain.GuardedRules)
+	w.quill.Cut = true
+	w.stall()
+	for block := range 14 {
+		pour(w.quill, "alice", chain.ProviderID, 6400, "")
+		if block == 2 {
+			// The provider takes transfers from after the stall before quill hears from it.
+			w.quill.Cut, w.quill.Stopped = false, true
+			w.Step()
+			w.quill.Stopped = false
+		}
+		if block == 9 {
+			w.Provider.Send("alice", remit(w.quill, chain.ProviderID, 7, ""))
+		}
+		w.Step()
+	}
+	require.EqualValues(t, 7, holds(w.quill, "bob", chain.ProviderID))
+}
