@@ -56,7 +56,8 @@ func TestValidatorsBehindOneLinkRegainTheirPaceAfterItHasStoodStill(t *testing.T
 			}
 			t.Parallel()
 			s := &sharedLink{cluster: newCluster(t, c.validators), rate: 1 << 30}
-			// The need is without the first trials of the uplinks.
+			// The need is without the first trials of the uplinks, and without searches for carriers: a queue is no stalled path.
+			s.slow = true
 			s.carry(7 * time.Second)
 			s.bytes = 0
 			require.EqualValues(t, 3, s.carry(3*time.Second))

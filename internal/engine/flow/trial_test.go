@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/peer"
 )
@@ -57,6 +58,28 @@ func TestPaddingHoldsUpAThinUplinkOnlyBriefly(t *testing.T) {
 			require.Positive(t, r.uplink.proven, "%+v", c)
 			require.LessOrEqual(t, r.uplink.limit, c.rate*1.01, "%+v", c)
 		}
+	}
+}
+
+// A quarter of 52 validators take their turn together, behind one link of 1.5 times their need.
+func TestPaddingHoldsUpASharedLinkForLessThanANewNodesPatience(t *testing.T) {
+	_, longestQueue := padOver(t, 13, 925_000)
+	require.Less(t, longestQueue, pace.New().Patience())
+}
+
+// A round trip that was measured in the queue makes every answer seem prompt.
+func TestPaddingDoesNotWidenOnALinkThatWasFullBeforeItWasTimed(t *testing.T) {
+	for late, want := range map[time.Duration]int{0: mostPadding, 2 * time.Second: leastPadding} {
+		r, largest := newRig(t), 0
+		r.Pace.SetAnswerTimes(late, late)
+		r.Pace.SetAnswerTimes(0, 0)
+		for r.now = time.Second; r.now < time.Minute; r.now += time.Second / 4 {
+			for _, letter := range r.Time(nil) {
+				largest = max(largest, len(letter.Message.Probe.Padding))
+				r.OnProbed(r.Peers.ByID(letter.To[0]), letter.Message.Probe.Number)
+			}
+		}
+		require.Equal(t, want, largest)
 	}
 }
 

@@ -45,6 +45,8 @@ type uplink struct {
 	// isBare means that the newest trial is such a one, and isWidening that the last was too short to go by.
 	padding            int
 	isBare, isWidening bool
+	// isCrowded means that the link was full before it was ever timed, so that padding must not widen.
+	isCrowded bool
 }
 
 // A probe is one peer's part in a trial. Its weight is 1, or the peer's share of the draws if that is more.
@@ -61,8 +63,8 @@ const (
 	// A trial draws so many validators by power, and goes by the delay that the quickest few keep within. A minority
 	// gets about four of the draws, so it can neither lengthen that delay nor hide it.
 	draws, quickest = 12, 5
-	// Padding starts small, and grows by paddingGrowth for as long as it leaves within longestPadding. So it is soon
-	// gone from a thin link too, which every ledger of a restarted validator times at once.
+	// Padding starts small, and grows by paddingGrowth if it should then still leave within longestPadding. So it is soon
+	// gone from a thin link too, which every ledger of a restarted validator times at once, as do all validators that share it.
 	leastPadding, mostPadding, paddingGrowth = 1536, 24 << 10, 4
 	longestPadding                           = pace.LongestTrip
 	// A delay within jitter may be no queue at all, and so sets no limit.
@@ -175,7 +177,7 @@ func (u *uplink) conclude(now time.Duration) bool {
 		passed += float64(each.padding)
 		if count += each.weight; count >= quickest {
 			u.probes, u.overdue = nil, 0
-			if u.isWidening = u.isBare && u.padding < mostPadding && each.delay < longestPadding+2*u.handing; u.isWidening {
+			if u.isWidening = u.isBare && !u.isCrowded && u.padding < mostPadding && each.delay < longestPadding/paddingGrowth+2*u.handing; u.isWidening {
 				u.padding *= paddingGrowth
 				return false
 			}

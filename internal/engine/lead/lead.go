@@ -185,7 +185,12 @@ func (l *Leader) split(room int) (fresh, backlog int) {
 }
 
 func (l *Leader) backlogRoom(fresh int) int {
-	return max((l.bytes-l.backlog+fresh)/shares-l.backlog, l.lowWater-l.bytes-fresh, 0)
+	share := (l.bytes - l.backlog + fresh) / shares
+	// No block could hold a transaction that is larger than the whole share, so the share is rounded up to one.
+	if next := l.queue.Backlog.NextBytes(); l.backlog == 0 && next > l.window/2/shares {
+		share = max(share, next)
+	}
+	return max(share-l.backlog, l.lowWater-l.bytes-fresh, 0)
 }
 
 // accrue lets out at least half of the window at once, and the rest at a rate that the leader's link sustains, until the last

@@ -70,7 +70,10 @@ func TestWhateverArrivesABlockIsOpenedOnceAndEndsOnTimeWithinItsLimits(t *testin
 // stream plays a block whose window is 1,000 transactions. So many wait as a backlog at its start, and so
 // many fresh ones come every 10 ms. It returns how many of each it took, and the size of the last part.
 func stream(backlog, freshEach int) (fresh, old, last int) {
-	const size = 1000
+	return streamOf(1000, 1000_000, backlog, freshEach)
+}
+
+func streamOf(size, window, backlog, freshEach int) (fresh, old, last int) {
 	p, pool, made := pace.New(), mempool.New(64<<20, 0), uint32(0)
 	p.SetInterval(time.Second)
 	add := func(count int, backlog bool) {
@@ -82,7 +85,7 @@ func stream(backlog, freshEach int) (fresh, old, last int) {
 		}
 	}
 	add(backlog, true)
-	leader, m := New(p, 0), Moment{Due: time.Second, Window: 1000 * size, Backlog: 750 * size, Work: instant, Sending: instant, Part: largestPart}
+	leader, m := New(p, 0), Moment{Due: time.Second, Window: window, Backlog: window / 4 * 3, Work: instant, Sending: instant, Part: largestPart}
 	for now := 10 * time.Millisecond; !leader.Ended(); now += 10 * time.Millisecond {
 		add(freshEach, false)
 		alarm := pace.NewAlarm(now)
@@ -112,6 +115,12 @@ func TestABacklogDoesNotStarve(t *testing.T) {
 	fresh, old, _ := stream(5000, 50)
 	require.Greater(t, fresh, 800)
 	require.Greater(t, old, 100)
+}
+
+func TestABacklogOfLargeTransactionsDoesNotStarveInASmallBlock(t *testing.T) {
+	fresh, old, _ := streamOf(14_000, 53_000, 5, 1)
+	require.Equal(t, 2, fresh)
+	require.Equal(t, 1, old)
 }
 
 func TestALeaderThatStartsLateMakesASmallerBlock(t *testing.T) {

@@ -35,6 +35,7 @@ func (p *Pool) regrade(e *Entry) {
 }
 
 // TakeUrgent is Take, but if not all fit, it gives up to half of the room to the urgent entries that expire first.
+// That half is rounded down. A thin link's parts hold only an entry or two, and the others would have none.
 func (q *Line) TakeUrgent(room int) []*Entry {
 	if q.bytes <= room {
 		return q.Take(room)
@@ -47,7 +48,7 @@ func (q *Line) TakeUrgent(room int) []*Entry {
 	}
 	slices.SortStableFunc(urgent, func(a, b *Entry) int { return cmp.Compare(a.deadline, b.deadline) })
 	first := map[*Entry]bool{}
-	for half := room / 2; len(first) < len(urgent) && room > half && len(urgent[len(first)].Raw) <= room; {
+	for half := room / 2; len(first) < len(urgent) && len(urgent[len(first)].Raw) <= room-half; {
 		e := urgent[len(first)]
 		first[e], room, q.bytes = true, room-len(e.Raw), q.bytes-len(e.Raw)
 	}

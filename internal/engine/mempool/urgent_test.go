@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -24,6 +25,22 @@ func TestAFullBlockTakesWhatExpiresFirstButKeepsChainsInOrder(t *testing.T) {
 	require.Contains(t, taken, last)
 	require.NotContains(t, taken, follower)
 	require.Len(t, q.Fresh.TakeUrgent(testCapacity), b.Len()-len(taken))
+}
+
+func TestUrgentEntriesLeaveTheOthersHalfOfASmallPart(t *testing.T) {
+	for entries := 1; entries <= 5; entries++ {
+		b, q := newBench(minWeight), new(Queue)
+		for range 5 {
+			require.NoError(t, b.add(b.entry(1, nil)))
+		}
+		for range 5 {
+			require.NoError(t, b.add(b.expiring(1, nil, now.Add(chain.Second))))
+		}
+		q.Fill(b.Pool)
+		taken := q.Fresh.TakeUrgent(entries * q.Fresh.NextBytes())
+		require.Len(t, taken, entries)
+		require.Len(t, slices.DeleteFunc(taken, func(e *Entry) bool { return !e.isUrgent }), entries/2)
+	}
 }
 
 func TestWhatIsNearItsExpiryIsNoBacklog(t *testing.T) {
