@@ -1,22 +1,43 @@
 # After a flood on thin links, over 20 blocks pass an accepted transaction by
 
-**Open.** Found by the project's own tests, when [one more entry in the genesis](bug-claims-fail-with-many-currencies.md) changed the order of leaders.
+**Status.** The regression since 0.4.0 is fixed. An older, rarer form is [still open](#what-is-still-open).
 
-**How it showed.** `TestAnOverloadedLedgerSavesWhatItsNodesAccept`, with links never measured, broke "fair turns": 21 blocks with room passed a transaction by, long after a flood on links of 1 Mbit/s had ended.
-Without that entry, 2 of about 160 seeds do the same among four validators (169 and 219, when this was written). Among five it is 3 of 4, and among seven 4 of 4.
+**Found by.** The project's own tests, when [one more entry in the genesis](bug-claims-fail-with-many-currencies.md) changed the order of leaders.
 
-**Cause.** Two things meet. These figures are from two traced runs, with four validators and with seven.
+**How it showed.** Simulated exams on links of 1 Mbit/s broke "fair turns": 21 blocks with room passed a transaction by, long after a flood had ended.
+With 2,000 payments a second among four validators, that took 7 of 16 seeds, and none with release 0.4.0.
 
-- Leaders had a window of 53 KB. The checker takes any block under 64 KiB to have room, so on these links it would count even a full one.
-- But the blocks were not full. They held 25 to 40 KB while hundreds of transactions waited. A backlog may fill only three quarters of a window (`Window.BacklogBytes`), which is those 40 KB.
-  Why most blocks stay well below even that was not traced.
+**Causes.** A trace of every pool after every block showed four. Blocks there hold two or three of the exam's transactions, which are 14 KB each.
 
-With the checker's bound lifted, both runs ended, and none of the payments that the test follows expired. It does not follow the flood's own transactions.
+1. Urgent transactions are meant to get half of a part, but that half was rounded up, for each part anew. A part of one transaction thus always went to them.
+   One transaction lay with leader after leader for 30 s, until it was urgent itself. This was new since 0.4.0.
+2. A backlog's eighth of a block was smaller than one transaction, so it could get nothing while fresh ones came. The rule is as old as 0.4.0.
+3. A new node took three trials to time its uplink, and until then accepted what a fast link carries. This was new too.
+4. A leader serves the senders with the fewest bytes first. Where only one or two get a turn, a transaction that was a byte larger than the others lost every time. That is as old as 0.4.0.
 
-**It is a regression.** An exam of 2,000 payments a second on such links ends at this check in 7 of 16 seeds, and in none with release 0.4.0. Which change did that was not traced.
-`TestABrokenRuleFailsTheCommandByName` runs that exam only to see the command name a broken rule. It drew its seed at random, and now has a fixed one.
+The checker had also become stricter: that of 0.4.0 excused most blocks on such links. Under today's, 0.4.0 fails 1 of 16 seeds.
 
-**Why it stays.** No fix was tried beyond that trace. The last quarter keeps fresh transactions on time when a region returns, so to give it away needs the wide exam again.
-A checker that went by each leader's window would be more exact, but would excuse a leader whose window is wrongly small.
+**Fix.** The urgent half is rounded down. A backlog's share is rounded up to one transaction, if no block could otherwise hold that. And padding [widens only if the next trial would be brief too](bug-stall-keeps-link-full.md#padding-after-a-restart), so a thin link is timed sooner.
+In room for under four transactions, senders are ranked by how many they have, and then by age. The checker is unchanged.
 
-**Test.** `TestABacklogOnThinLinksIsNotPassedBy` is expected to fail. It uses seven validators, so that it does not depend on one order of leaders.
+| Tried | Seeds that fail, among four validators | Among seven |
+| --- | --- | --- |
+| A provisional rate from each trial that is too short; not kept | 6 of 16 | Not run |
+| The cures for 2 and 3 | 18 of 32 | 1 of 6 |
+| Those for 1 to 3 | 3 of 87 | None of 12 |
+| All four | None of MANY | 1 of 8 |
+
+**Tests.** `TestUrgentEntriesLeaveTheOthersHalfOfASmallPart`, `TestASmallPartTakesAnOlderEntryThoughItIsALittleLarger` and `TestABacklogOfLargeTransactionsDoesNotStarveInASmallBlock` fail without their fixes.
+`TestABrokenRuleFailsTheCommandByName` draws its seed at random again. No real processes were run for this bug.
+
+**Cost.** A part that holds only one transaction gives an urgent one no precedence. In a small block, one large transaction of a backlog can take more than an eighth.
+
+## What is still open
+
+Among seven validators, a sudden flood still breaks the rule now and then. It did so with every seed before these fixes, and with one of two in 0.4.0.
+In a trace from before the fixes, each node counted all the spare room as its own, and took about 100 KB. The links let blocks carry only 25 KB, so that was a queue of 28 blocks, and the checker takes any block under 64 KiB to have room.
+The seed that fails now was not traced.
+
+**Left to try.** Where links are the limit, a node could count on only its part of the spare room. That would refuse more of a burst at a single node.
+
+`TestABacklogOnThinLinksIsNotPassedBy` is expected to fail. It now plays up to 100 seeds, and stops at the first that does.

@@ -19,6 +19,8 @@ and rounds 1 and 2 fail in that queue. Patience [grows only after two late sampl
 
 **Tried.** To search only on evidence, as in the table. It was not kept: it cures little, and the kernel's evidence comes too late for a brisk round.
 
+Among 52 engines, a pause of 400 ms brought 938 certificates of skips in the next 3 s, which alone is 92% of the link. Four collectors send one to everyone in each round, and each node passes it on to up to eight who have asked.
+
 **Left to try.** Fewer copies of certificates: in the worst second, each validator was sent about a dozen of one skip's. Or to tell a queue from a dead leader before skipping, by whether other links are late too.
 
 **Test.** `TestAShortPauseOnASharedLinkCostsFewBlocks` is expected to fail.

@@ -147,6 +147,9 @@ func OldestBetween(taken []*Entry) (ordered []*Entry) {
 	return ordered
 }
 
+// fewEntries is room of which the last quarter, which long lanes share, holds no entry.
+const fewEntries = 4
+
 // Take removes up to room bytes from the line. The owners take turns in what it returns, since a
 // block may also run out of work.
 //
@@ -157,7 +160,12 @@ func (q *Line) Take(room int) []*Entry {
 		return nil
 	}
 	lanes, laneOf := q.lanes()
-	if q.bytes > room {
+	switch {
+	case q.bytes <= room:
+	case room < fewEntries*q.NextBytes():
+		// Not every lane gets a turn, so by bytes an entry that is a little larger than the others would never have one.
+		slices.SortStableFunc(lanes, func(a, b *lane) int { return cmp.Compare(len(a.entries), len(b.entries)) })
+	default:
 		slices.SortStableFunc(lanes, func(a, b *lane) int { return cmp.Compare(a.bytes, b.bytes) })
 	}
 	whole, reserved := 0, 0

@@ -43,6 +43,16 @@ func TestUrgentEntriesLeaveTheOthersHalfOfASmallPart(t *testing.T) {
 	}
 }
 
+func TestASmallPartTakesAnOlderEntryThoughItIsALittleLarger(t *testing.T) {
+	b, q := newBench(minWeight), new(Queue)
+	older, newer := b.entry(1, nil), b.entry(2, nil)
+	older.Raw = append(older.Raw, 0)
+	require.NoError(t, b.add(older))
+	require.NoError(t, b.add(newer))
+	q.Fill(b.Pool)
+	require.Equal(t, []*Entry{older}, q.Fresh.TakeUrgent(len(older.Raw)))
+}
+
 func TestWhatIsNearItsExpiryIsNoBacklog(t *testing.T) {
 	b := newBench(0)
 	e := b.entry(1, nil)

@@ -27,7 +27,7 @@ func TestAStandbyTakesOverFromAnUnheardPrimaryWhoeverLeads(t *testing.T) {
 	}
 }
 
-// Among four validators, about one seed in eighty shows this. Among seven, nearly all do.
+// Only one seed in ten or twenty shows this, so it plays on until one does.
 func TestABacklogOnThinLinksIsNotPassedBy(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each seed takes a few seconds")
@@ -36,7 +36,7 @@ func TestABacklogOnThinLinksIsNotPassedBy(t *testing.T) {
 	x := DefaultExam()
 	x.Validators, x.UplinkMbit, x.Scale, x.Cores, x.Rate = 7, 1, 5, 1, 30
 	var err error
-	for x.Seed = 1; x.Seed <= 6 && err == nil; x.Seed++ {
+	for x.Seed = 1; x.Seed <= 100 && err == nil; x.Seed++ {
 		_, err = x.play(t.Context(), must(schedule.Parse("phase full 20s\nat 0s for 20s burst quill 2000")), nil)
 	}
 	if err != nil {
