@@ -1,6 +1,6 @@
 # After a flood on thin links, over 20 blocks pass an accepted transaction by
 
-**Status.** The regression since 0.4.0 is fixed. An older, rarer form is [still open](#what-is-still-open).
+**Status.** The regression since 0.4.0 is fixed. A rarer form, which 0.4.0 has too, is [still open](#what-is-still-open).
 
 **Found by.** The project's own tests, when [one more entry in the genesis](bug-claims-fail-with-many-currencies.md) changed the order of leaders.
 
@@ -25,10 +25,10 @@ In room for under four transactions, senders are ranked by how many they have, a
 | A provisional rate from each trial that is too short; not kept | 6 of 16 | Not run |
 | The cures for 2 and 3 | 18 of 32 | 1 of 6 |
 | Those for 1 to 3 | 3 of 87 | None of 12 |
-| All four | None of MANY | 1 of 8 |
+| All four | 2 of 148 | 1 of 8 |
 
 **Tests.** `TestUrgentEntriesLeaveTheOthersHalfOfASmallPart`, `TestASmallPartTakesAnOlderEntryThoughItIsALittleLarger` and `TestABacklogOfLargeTransactionsDoesNotStarveInASmallBlock` fail without their fixes.
-`TestABrokenRuleFailsTheCommandByName` draws its seed at random again. No real processes were run for this bug.
+No real processes were run for this bug.
 
 **Cost.** A part that holds only one transaction gives an urgent one no precedence. In a small block, one large transaction of a backlog can take more than an eighth.
 
@@ -36,7 +36,8 @@ In room for under four transactions, senders are ranked by how many they have, a
 
 Among seven validators, a sudden flood still breaks the rule now and then. It did so with every seed before these fixes, and with one of two in 0.4.0.
 In a trace from before the fixes, each node counted all the spare room as its own, and took about 100 KB. The links let blocks carry only 25 KB, so that was a queue of 28 blocks, and the checker takes any block under 64 KiB to have room.
-The seed that fails now was not traced.
+The seed that fails now was not traced, nor were the two among four validators (2005 and 2060).
+`TestABrokenRuleFailsTheCommandByName` runs that exam only to see the command name a broken rule. It keeps its fixed seed, since a random one would fail about one run in 70.
 
 **Left to try.** Where links are the limit, a node could count on only its part of the spare room. That would refuse more of a burst at a single node.
 
