@@ -189,6 +189,7 @@ func TestAKeptProofDoesNotOutlastAShortMaturityPeriod(t *testing.T) {
 	settings.MaturityPeriod = 2 * chain.Second
 	w := serveWorld(t, servertest.NewUnder(t, time.Hour, settings))
 	w.Edit(func(n *ledgertest.Network) { n.Step() })
+	w.skipped.Store(int64(-time.Hour))
 	w.provider.Kill()
 	quill := w.connect(w.profile(), client.Options{}).Open("quill", 1, 1)
 	require.NoError(t, quill.CheckKept(t.Context(), 1))
@@ -257,8 +258,23 @@ func TestABlockOfTheLeaseThatIsFinishedAfterATakeoverDoesNotHideIt(t *testing.T)
 	})
 	require.Greater(t, late.Header.Height, w.height)
 	w.provider.Kill()
+	require.ErrorIs(t, w.justBefore(t, late).CheckKept(t.Context(), late.Header.Height), client.ErrUnchecked)
+
+	// This clock has stood still since the block was made.
+	w.skipped.Store(int64(time.Until(late.Header.Time.Std())))
 	err := w.justBefore(t, late).CheckKept(t.Context(), late.Header.Height)
 	knownbug.Expect(t, "late-block-hides-takeover", func(t require.TestingT) { require.Error(t, err) })
+}
+
+func TestAClockThatIsPastTheLeaseNeedsNoProviderWhileBlocksCome(t *testing.T) {
+	w := hourOldWorld(t)
+	step := func(n *ledgertest.Network) { n.Step() }
+	w.Edit(step)
+	w.provider.Kill()
+	for _, port := range []*servertest.Port{w.bad, w.good} {
+		lieIn(func(*harborv1.GetStandingResponse) { w.Edit(step) })(port)
+	}
+	require.NoError(t, w.connect(w.profile(), client.Options{}).Open("quill", 1, 1).CheckKept(t.Context(), 1))
 }
 
 func TestALiarCannotReplayABlockFromBeforeTheNewRulesAsAnOlderNodesWord(t *testing.T) {

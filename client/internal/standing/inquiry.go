@@ -119,13 +119,7 @@ func (i *Inquiry) askLedger(ctx context.Context, isSettled func()) error {
 	if i.newest.set(newest, nil); l.IsProvider() || newest.State != light.Running {
 		return nil
 	}
-	// A late packet can make even a retired ledger add a block, but not one within a lease.
-	isLeased := newest.Header.Header.TxCount > 0
-	if !isLeased {
-		// Without an answer it is left to the provider.
-		isLeased, _ = l.IsWithinLease(ctx)
-	}
-	if isLeased {
+	if l.HoldsLease(ctx, newest) {
 		i.fate.set(i.tracker.known.learn(Fate{}, newest.At), nil)
 		isSettled()
 	}

@@ -31,6 +31,8 @@ type Newest struct {
 	Header *Header
 	// At is when KeptFor begins.
 	At time.Time
+	// holdsNonce means that the block was made after the nonce. Any other may have been made long before, and stalled.
+	holdsNonce bool
 }
 
 // Elapsed returns the time between two readings of the clock. The monotonic clock stands still while a machine is
@@ -128,5 +130,5 @@ func (l *Ledger) believeStanding(ctx context.Context, n *nodes.Node, nonce chain
 	if err != nil {
 		return nil, fmt.Errorf("its proof that block %d is the newest fails: %w", header.Height, err)
 	}
-	return &Newest{State: standing.State, Header: verified}, nil
+	return &Newest{State: standing.State, Header: verified, holdsNonce: len(proof.Whereabouts) == 0}, nil
 }

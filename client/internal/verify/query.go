@@ -11,7 +11,6 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client/internal/nodes"
-	"harbor/internal/crosschain/consumer"
 	"harbor/internal/storage/state"
 )
 
@@ -143,18 +142,6 @@ func (l *Ledger) askBasics(ctx context.Context, n *nodes.Node, floor uint64) (*H
 		return nil, nil, fmt.Errorf("it sent a false proof: %w", err)
 	}
 	return header, partial, nil
-}
-
-// IsWithinLease reports whether a consumer's lease had not ended at a block that is as new as any seen.
-func (l *Ledger) IsWithinLease(ctx context.Context) (bool, error) {
-	return nodes.Ask(ctx, l.Pool, 0, func(ctx context.Context, n *nodes.Node) (bool, error) {
-		header, partial, err := l.askBasics(ctx, n, 0)
-		if err != nil {
-			return false, err
-		}
-		leaseEnd := consumer.LeaseEndOf(partial, app.RulesOf(partial))
-		return header.Header.Time <= leaseEnd, partial.Err()
-	})
 }
 
 // OpeningBalance returns what a proof shows an account to have held in the ledger's first state.

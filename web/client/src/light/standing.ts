@@ -33,6 +33,8 @@ export interface Standing {
 export interface Newest {
   standing: Standing;
   header: Header;
+  /** The block was made after the nonce. Any other may have been made long before, and stalled. */
+  holdsNonce: boolean;
 }
 
 /** The provider's record of a ledger's last block. */

@@ -20,6 +20,9 @@ export type Fate = Pick<LedgerRecord, "state" | "nameHolder" | "end" | "successo
 /** The provider gave no proof, and the ledger's own nodes answer but show no block within its lease. */
 export class NoLeaseError extends UnreachableError {}
 
+/** How many blocks can be made and not yet final, as on a quick ledger. */
+const mostStalled = 2;
+
 /** Proves one ledger's fate and standing. A method throws UnreachableError if they stay unknown. */
 export class FateProver {
   readonly #source: Source;
@@ -104,19 +107,30 @@ export class FateProver {
     return record;
   }
 
-  async #proveLease({ standing, header }: Newest, signal: AbortSignal): Promise<Fate> {
+  /**
+   * A block of the lease can stall, and become final after a takeover. So if the clock says that the lease is over, only
+   * a block that was made after the nonce will do. That is any from the height `newFrom` on.
+   */
+  async #proveLease(newest: Newest, signal: AbortSignal, newFrom = newest.header.height + mostStalled): Promise<Fate> {
+    const { standing, header, holdsNonce } = newest;
     const { id, nodes, history } = this.#source;
     if (standing.state !== "running") throw new NoLeaseError("it shows no new block");
+    const ageMs = Date.now() - parseTime(header.time);
+    const isNew = holdsNonce || header.height >= newFrom || ageMs < this.#inquiry.keptMs;
     // Only a block within the lease may hold transactions.
-    if (header.tx_count > 0) return { state: "running", nameHolder: id };
+    if (isNew && header.tx_count > 0) return { state: "running", nameHolder: id };
     const { timeMs, progress } = await nodes.ask(async (attempt) => {
       const state = await history.state(attempt, "supply", {}, header.height);
       const progress = required(state.get("c/progress", undefined, readProgress), "lease");
       return { timeMs: BigInt(parseTime(state.signed.header.time)), progress };
     }, signal);
     const { P, Settings, Retiring, RetireAt } = progress;
-    if (timeMs > P.Time + Settings.TrustPeriod || (Retiring && timeMs > RetireAt)) {
-      throw new NoLeaseError("its lease has run out");
+    const isOverAt = (ms: bigint) => ms > P.Time + Settings.TrustPeriod || (Retiring && ms > RetireAt);
+    if (isOverAt(timeMs)) throw new NoLeaseError("its lease has run out");
+    if (!isNew && isOverAt(BigInt(Date.now()))) {
+      const next = await proveNewest(this.#source, signal);
+      if (next.header.height <= header.height) throw new NoLeaseError("it shows no new block");
+      return this.#proveLease(next, signal, newFrom);
     }
     return { state: Retiring ? "retiring" : "running", nameHolder: id };
   }

@@ -65,6 +65,7 @@ async function judge({ id, history }: Source, nonce: string, proof: Proof, signa
       return {
         standing: decide({ ledger_id: id, nonce, checkpoint: history.trust.checkpoint, liable }, proof),
         header,
+        holdsNonce: proof.whereabouts.length === 0,
       };
     } catch (doubt) {
       if (!(doubt instanceof DoubtedSetError)) throw doubt;
