@@ -65,6 +65,7 @@ var (
 	ErrNotAllowed        = NewFailure("not_allowed")
 	ErrInsufficientFunds = NewFailure("insufficient_funds")
 	ErrAfterFailed       = NewFailure("earlier_transaction_failed")
+	ErrAlreadyDone       = NewFailure("already_done")
 	// ErrStateFull means that the ledger's state is at its limit, and ErrStateCost that the
 	// transaction's MaxFee does not cover the price of what it adds.
 	ErrStateFull = NewFailure("state_full")

@@ -37,6 +37,7 @@ var failureAdvice = map[*app.Failure]string{
 	app.ErrNoProposal:       "that proposal has been carried out, withdrawn or outlived; see `harbor account show`",
 	app.ErrTooManyProposals: "that key has as many open proposals as it may; end one with `harbor account approve --withdraw`",
 	app.ErrKeysChanged:      "the account's keys have changed since this was signed, and it would undo that; see `harbor account show`, and make the change again",
+	app.ErrAlreadyDone:      "the same transaction with another fee or payer has succeeded, so do not send it again",
 	app.ErrAccountExists:    "the account is open on this ledger already; see `harbor account show`",
 	app.ErrNotInvited:       "no invitation with the account's present keys has reached this ledger, or its ten minutes have passed; run `harbor account invite`",
 	app.ErrInvitationOut:    "the account was invited to another ledger, and this one has not heard that it is open there; if `harbor account show` says that it is, send a transfer from there to the account itself here, and otherwise run `harbor account open` there; the hold ends by itself 11 minutes after the invitation",

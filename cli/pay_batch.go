@@ -214,7 +214,7 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 	}
 	checked := r.operationOfRows(ctx)
 	var guardOf func(*payouts.Payment) chain.Guard
-	if r.draft.Lifetime == client.DefaultLifetime {
+	if r.draft.Lifetime >= client.DefaultLifetime {
 		guardOf = r.batch.UseWindows()
 	}
 	return r.batch.Pay(ctx, r.ledger, func(payment *payouts.Payment) (*chain.Tx, error) {

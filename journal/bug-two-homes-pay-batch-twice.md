@@ -19,11 +19,16 @@ Such an id can be foreseen, so its receipt no longer serves the client as proof 
 | A salt from the row alone | Two different files with one row in common would both report it as paid, though only one payment was made |
 | A salt that counts a row's tries over all windows | A restored home does not know that count |
 | Wait two minutes before each batch | It does nothing for two homes that start together |
-| A mark in the ledger's state | Exact, but it needs new rules, and state that somebody pays for and deletes |
+| A lasting mark in the ledger's state | Exact, but it needs new rules, and state that somebody pays for and deletes |
 
-**Still open.** The two runs must sign the same bytes. They do not if they have different files, a different `--max-fee` or `--payer`, or an `--expires-in` other than a minute, or if the ledger's prices change between their starts.
-Release 0.4.0 signs at random. In those cases only saved payments are seen, as before. `TestTwoHomesThatAllowDifferentFeesPayEachRowOnce` is expected to fail, and a mark in the state would mend it.
+**Another fee or payer.** Two runs did not sign the same bytes if they had another `--max-fee` or `--payer`, or if prices changed between their starts. From version 6 of the rules, a transaction that succeeds and expires at a whole minute
+saves a second id, of its body without those. A later one with that id fails as `already_done`. Its run then searches, and shows the row as paid. An `--expires-in` of over a minute now uses the windows too.
+The second id lies among the recent ones, so it needs no new state and no deletion. A failure saves none, or a session could use that to stop its owner's batch.
 
-**Test.** `window_test.go` in `payouts`, and `TestTwoHomesThatPayOneBatchAtOncePayItOnce` with the real program.
+**Still open.** Only saved payments are seen if one run has an `--expires-in` under a minute, another file, or release 0.4.0, or if the ledger is on earlier rules and the options differ. So too for a row that has failed in this minute for one of two homes whose options differ.
+To match expiries within a minute, the ledger would need a second id for every transaction. `TestTwoHomesOfWhichOneSignsForLessThanAWindowPayEachRowOnce` is expected to fail.
+
+**Test.** `window_test.go` in `payouts`, where `TestTwoHomesThatAllowDifferentFeesPayEachRowOnce` failed before, `namesake_test.go` in `ledger`, and `TestTwoHomesThatPayOneBatchAtOncePayItOnce` with the real program.
 
 **Cost.** A run that starts in a window's last 5 s waits for the next. A transaction lives for the rest of its window and not for a whole minute, so more expire, and are signed again at once. A long run searches once a minute.
+Each row costs nodes one more hash and one more id for two minutes. The slower home pays the fee of each row that fails.

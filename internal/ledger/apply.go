@@ -27,6 +27,12 @@ func (x *execution) apply(tx decodedTx) error {
 			failure = app.ErrAfterFailed
 		}
 	}
+	namesake, hasNamesakes := namesakeID(x.head.Domain.Network, x.role.Rules, tx.Tx)
+	if hasNamesakes {
+		if _, saved := x.outcomeOf(&namesake); saved {
+			failure = app.ErrAlreadyDone
+		}
+	}
 	failure, refusal := x.perform(tx, failure)
 	if refusal != nil {
 		return refusal
@@ -35,11 +41,16 @@ func (x *execution) apply(tx decodedTx) error {
 	x.used.Txs, x.used.TxBytes = x.used.Txs+1, x.used.TxBytes+len(tx.Raw)
 	x.body.Txs = append(x.body.Txs, tx.Raw)
 	x.encoded.Add(tx.Raw)
-	x.saved.add(savedTx{tx.ID, failure == nil}, x.app.Time)
-	if len(x.body.Txs)%savedPerPart == 0 {
-		x.saved.storeLastPart(x.own)
+	if x.remember(savedTx{tx.ID, failure == nil}); hasNamesakes && failure == nil {
+		x.remember(savedTx{namesake, true})
 	}
 	return nil
+}
+
+func (x *execution) remember(tx savedTx) {
+	if x.saved.add(tx, x.app.Time); len(x.saved.txs)%savedPerPart == 0 {
+		x.saved.storeLastPart(x.own)
+	}
 }
 
 // perform charges for a transaction, and runs it unless it has failed already. After a refusal nothing has changed.

@@ -268,7 +268,7 @@ func (x *execution) finish() (*Executed, error) {
 	x.results.add(&chain.Result{Failure: failure, Events: append(x.ownEvents, x.run.TakeEvents()...)})
 	head.store(x.own, parent)
 	markMilestone(x.own, parent)
-	if len(x.body.Txs)%savedPerPart > 0 {
+	if len(x.saved.txs)%savedPerPart > 0 {
 		x.saved.storeLastPart(x.own)
 	}
 

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"sync"
+
 	"harbor/app"
 	"harbor/chain"
 	"harbor/codec"
@@ -110,7 +112,7 @@ var (
 const savedPerPart = 4096
 
 // This fails to compile if a block could have more parts than a key can number.
-const _ = uint8(chain.MaxBlockTxs/savedPerPart - 1)
+const _ = uint8(2*chain.MaxBlockTxs/savedPerPart - 1)
 
 func loadRecent(view *app.View) (recent recentTxs) {
 	for key, part := range savedByTime.All(view) {
@@ -119,9 +121,9 @@ func loadRecent(view *app.View) (recent recentTxs) {
 	return recent
 }
 
-// RecentIDs returns a state with just the entries that hold ids, as a head's state has them.
-// block returns the header and the encoded results of a height, or nil.
-func RecentIDs(head *chain.Header, block func(height uint64) (*chain.Header, [][]byte)) *state.Tree {
+// RecentIDs returns a state with just the entries that hold ids, as a head's state has them under some rules.
+// block returns the header and the encoded results of a height, or nil, and body its encoded body.
+func RecentIDs(head *chain.Header, rules uint32, block func(height uint64) (*chain.Header, [][]byte), body func(height uint64) []byte) *state.Tree {
 	tree := state.New()
 	for height := head.Height; height > 0; height-- {
 		header, results := block(height)
@@ -129,10 +131,20 @@ func RecentIDs(head *chain.Header, block func(height uint64) (*chain.Header, [][
 			break
 		}
 		var txs []savedTx
-		for _, encoded := range results[:len(results)-1] {
+		decodeBody := sync.OnceValues(func() (*chain.Body, error) { return chain.DecodeBody(body(height)) })
+		for i, encoded := range results[:len(results)-1] {
 			// What comes of a wrong result fails its page's hash.
 			result, _ := codec.DecodeShared[chain.Result](encoded)
 			txs = append(txs, savedTx{result.Tx, result.Failure == ""})
+			if result.Failure != "" || !mayHaveNamesakes(rules, result.Tx.Expiry()) {
+				continue
+			}
+			if held, err := decodeBody(); err == nil && i < len(held.Txs) {
+				if tx, err := chain.ParseTx(head.Network, held.Txs[i]); err == nil {
+					namesake, _ := namesakeID(head.Network, rules, tx)
+					txs = append(txs, savedTx{namesake, true})
+				}
+			}
 		}
 		draft := tree.Draft()
 		c := app.NewRun(draft).Context(namespace, app.Moment{Time: header.Time})

@@ -16,16 +16,30 @@ func (k *Keeper) mendFromLog(tree *state.Tree, head *chain.Header) error {
 	if damage == nil {
 		return nil
 	}
-	known := ledger.RecentIDs(head, func(height uint64) (*chain.Header, [][]byte) {
+	block := func(height uint64) (*chain.Header, [][]byte) {
 		header, errHeader := k.Blocks.Header(height)
 		results, errResults := k.Blocks.Results(height)
 		if errHeader != nil || errResults != nil {
 			return nil, nil
 		}
 		return &header.Header, results
-	}).Pin()
-	defer known.Release()
-	switch damage.Remake(known); {
+	}
+	body := func(height uint64) []byte {
+		record, err := k.Blocks.Record(height)
+		if err != nil {
+			return nil
+		}
+		return record.Body
+	}
+	// Which rules the ledger has may be on a damaged page too.
+	for _, rules := range []uint32{chain.GuardedRules, chain.ProvenRules} {
+		if damage.Left() > 0 {
+			known := ledger.RecentIDs(head, rules, block, body).Pin()
+			damage.Remake(known)
+			known.Release()
+		}
+	}
+	switch {
 	case damage.Left() == 0:
 		k.Log.Warn("the state's damaged pages are made again from the block log", "cause", damage.String())
 		return damage.Mend()

@@ -64,6 +64,9 @@ func (p *Payment) IsPaid() bool { return p.Status == api.StatusSucceeded }
 // MayBePaid reports whether the payment has been made, or could still be without another run.
 func (p *Payment) MayBePaid() bool { return p.IsPaid() || p.open != nil }
 
+// isForestalled reports whether another home's transaction for the row came first.
+func (p *Payment) isForestalled() bool { return p.Failure == app.FailureCode(app.ErrAlreadyDone) }
+
 // An Order is all that makes a batch the same one. Currency names the ledger, since its successors share that.
 type Order struct {
 	Network         chain.Hash
@@ -243,6 +246,12 @@ func (b *Batch) payDue(ctx context.Context, ledger *client.Ledger, sign func(*Pa
 			}
 			if err := b.sendPastRefusals(ctx, ledger, stillOpen(group)); err != nil {
 				return err
+			}
+			if b.usesWindows && slices.ContainsFunc(group, (*Payment).isForestalled) {
+				// The search finds who has paid it.
+				if err := b.searchOn(ctx); err != nil {
+					return err
+				}
 			}
 			progress()
 			group = slices.DeleteFunc(group, func(p *Payment) bool { return p.Status != api.StatusExpired })

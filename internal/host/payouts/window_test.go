@@ -120,6 +120,43 @@ func TestTwoHomesThatAllowDifferentFeesPayEachRowOnce(t *testing.T) {
 		n.Step()
 		held = n.Consumer("quill").Balance("bob")
 	})
+	require.EqualValues(t, ledgertest.Funds+1, held)
+}
+
+func TestAHomeThatAllowsAnotherFeeLearnsThatTheRowIsPaid(t *testing.T) {
+	n := servertest.New(t, time.Minute)
+	n.Run()
+	quill := connect(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
+	order := toBob(n.Checkpoint().Network, 1)
+	one, signOne := searchedBatch(t, order, quill)
+	other, signOther := searchedBatch(t, order, quill)
+	require.NoError(t, one.Pay(t.Context(), quill, signOne, func() {}))
+	require.ErrorIs(t, other.Pay(t.Context(), quill, func(p *Payment) (*chain.Tx, error) {
+		tx, err := signOther(p)
+		require.NoError(t, err)
+		return client.Sign(quill.Domain(), alice, client.Draft{Operations: tx.Operations, MaxFee: 9, Expiry: tx.Guard.Expiry, Salt: &tx.Guard.Salt})
+	}, func() {}), ErrOverlap)
+	require.Equal(t, one.Payments[0].ID, other.Payments[0].ID)
+	held, err := client.Query(t.Context(), quill, app.Balance, app.BalanceRequest{Account: bob})
+	require.NoError(t, err)
+	require.EqualValues(t, ledgertest.Funds+1, held.Value)
+}
+
+func TestTwoHomesOfWhichOneSignsForLessThanAWindowPayEachRowOnce(t *testing.T) {
+	n, quill := quillInAWindow(t)
+	b, sign := searchedBatch(t, toBob(n.Checkpoint().Network, 1), quill)
+	usual, err := sign(b.Payments[0])
+	require.NoError(t, err)
+	// Such a run has no windows, and draws its salts.
+	brief, err := client.Sign(quill.Domain(), alice, client.Draft{Operations: usual.Operations, Expiry: b.searched.Time.Add(10 * chain.Second)})
+	require.NoError(t, err)
+	var held uint64
+	n.Edit(func(n *ledgertest.Network) {
+		n.Consumer("quill").Pool(usual)
+		n.Consumer("quill").Pool(brief)
+		n.Step()
+		held = n.Consumer("quill").Balance("bob")
+	})
 	require.Greater(t, held, uint64(ledgertest.Funds))
 	knownbug.Expect(t, "two-homes-pay-batch-twice", func(t require.TestingT) { require.EqualValues(t, ledgertest.Funds+1, held) })
 }

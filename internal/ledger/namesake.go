@@ -1,0 +1,25 @@
+package ledger
+
+import (
+	"harbor/chain"
+	"harbor/codec"
+)
+
+// Two signers who know nothing of each other can agree on a transaction's salt and expiry, so that it runs once. They may
+// still differ in who pays the fee, and how much. So from version 6 of the rules a success also saves the id of its
+// namesakes, and they fail. That is only for an expiry at a whole minute, which spares all others a second id.
+
+// namesakeID returns the id that a transaction shares with its namesakes, if it can have any.
+func namesakeID(network chain.Hash, rules uint32, tx *chain.Tx) (_ chain.TxID, hasAny bool) {
+	if !mayHaveNamesakes(rules, tx.Guard.Expiry) {
+		return chain.TxID{}, false
+	}
+	common := tx.TxBody
+	// No transaction has this version, and so none has this id.
+	common.Version, common.Signer, common.MaxFee, common.Payer = 0, chain.AccountSigner(tx.Sender), 0, nil
+	return chain.TxIDOf(network, codec.Encode(&common), tx.Guard.Expiry), true
+}
+
+func mayHaveNamesakes(rules uint32, expiry chain.Time) bool {
+	return rules >= chain.GuardedRules && expiry%chain.Time(chain.Minute) == 0
+}
