@@ -8,6 +8,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/storage/disk/memdisk"
+	"harbor/internal/storage/state"
 )
 
 func TestAPageWithTheIdsOfNamesakesIsMadeAgainFromTheBlockLog(t *testing.T) {
@@ -30,6 +31,7 @@ func TestAPageWithTheIdsOfNamesakesIsMadeAgainFromTheBlockLog(t *testing.T) {
 	}
 	restart(t, whole, true, 100)
 	fs := spoiled(t, whole, marked[:])
+	require.Error(t, state.Caught(func() { _, _ = startSoloist(t, fs, true) }))
 	// So that nothing can be rebuilt.
 	for _, height := range old.Snapshots.Heights() {
 		require.NoError(t, fs.Remove(fmt.Sprintf("state-%012d", height)))
