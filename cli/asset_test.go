@@ -18,6 +18,7 @@ func TestASuccessorsIDIsNeverGuessedToBeAnAsset(t *testing.T) {
 	balance := "balance " + bob.String() + " --ledger 2 --asset 3"
 	require.EqualValues(t, 1, w.json(balance + " --node " + w.tessel.URL)["asset_id"])
 	w.provider.Kill()
+	w.keepRunning(w.tessel)
 	require.EqualValues(t, 1, w.json(balance)["asset_id"], "the home remembers the proof")
 	w.join()
 	w.refuse("the provider is needed", balance)
@@ -47,6 +48,7 @@ func TestAnAssetsNameMeansItsNewestLedgerAtAnyNode(t *testing.T) {
 
 	w.provider.Kill()
 	w.quill.Kill()
+	w.keepRunning(w.tessel)
 	w.join()
 	w.refuse("--asset", "balance "+bob.String()+" --ledger 2 --asset quill --node "+w.tessel.URL)
 	require.EqualValues(t, 1, w.json("balance " + bob.String() + " --ledger 2 --asset 1")["asset_id"], "an id cannot pass")

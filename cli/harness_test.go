@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"harbor/api/harborv1"
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/client"
@@ -44,6 +46,15 @@ func (w *world) join(more ...string) {
 		URLs:    map[string][]string{"quill": append(more, w.quill.URL), "tessel": {w.tessel.URL}},
 		Ledgers: map[string]client.Known{"quill": {ID: 1, Slot: 1, Currency: 1}, "tessel": {ID: 2, Slot: 2, Currency: 2}},
 	}))
+}
+
+// keepRunning makes a block after each proof of standing at a port. One block that is an hour old shows no ledger to be running.
+func (w *world) keepRunning(port *servertest.Port) {
+	port.Lie(func(answer proto.Message) {
+		if _, isProof := answer.(*harborv1.GetStandingResponse); isProof {
+			w.Edit(func(n *ledgertest.Network) { n.Step() })
+		}
+	})
 }
 
 func (w *world) json(line string) (result map[string]any) {
