@@ -38,7 +38,7 @@ But a trial subtracts the link's least round trip, and that had been measured be
 | Both; all restart | 44 s |
 | Both; a cut of 15 s | 27 s |
 
-The next 15 s had 15 blocks each time. The need was 4.6 to 4.9 Mbit/s. These runs used a copy of the script that looks every 4 or 5 s, and narrows the link only as the fault begins.
+The next 15 s had 15 blocks each time. The need was 4.6 to 4.9 Mbit/s. These runs used a copy of the script that looks every 4 or 5 s, and narrows the link only as the fault begins. The script itself, which looks every 15 s, then gave 46 s after the restart and 34 s after the cut.
 
 **Cost.** A first trial that a busy machine holds up for 0.1 s, or one after a queue, gives a rougher rate. Loaded blocks correct it.
 
