@@ -3,7 +3,7 @@ package chain
 import "fmt"
 
 // A consumer whose term block_gap is not zero makes quick blocks, from ProvenRules on. The gap is the least time
-// between two blocks of one leader.
+// between two blocks.
 //
 // Among 150 validators across continents, a gap of 70 ms more than halves the wait for a receipt at p99. It is off by
 // default, since a busy ledger then takes about twice the processor time, and keeps 9 to 14 times as many headers.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor/internal/engine/ahead"
 	"harbor/internal/engine/height"
 )
 
@@ -78,6 +79,27 @@ func (p *Proposer) nextCut(h *height.Height, undecided uint64) time.Duration {
 	}
 	step := cycle - hidden
 	return max(p.cutAt+max(gap, step), h.OpenedAt+time.Duration(undecided+1)*step-p.ownSpan(h))
+}
+
+// A handover is when the full block before a leader's turn left, as nearly as that leader can tell.
+type handover struct {
+	turn uint64
+	at   time.Duration
+}
+
+// firstCut returns the earliest that the first quick block of a turn may leave. Only the gap itself counts here,
+// since nextCut's allowance for work would have a slow ledger's new leader wait twice.
+func (p *Proposer) firstCut(h *height.Height, t ahead.Target, now time.Duration) time.Duration {
+	switch {
+	case t.Place > 0:
+		return 0
+	case !t.IsNextTurn:
+		// A parent that is stamped ahead costs one gap at most.
+		return min(h.OpenedAt, now-p.AgreedTime().Since(h.Parent.Time).Std()) + p.Pace.Gap()
+	case p.handover.turn != h.Turn:
+		p.handover = handover{h.Turn, now - p.Rider.TripTo(h.Leader())/2}
+	}
+	return p.handover.at + p.Pace.Gap()
 }
 
 // ownSpan is how long this leader should wait for one of its blocks to be final, once the parent is.

@@ -22,6 +22,7 @@ type quickState struct {
 	// turnBytes is the size of the open turn's final blocks, and lastTurnBytes that of the turn before.
 	turnBytes, lastTurnBytes int
 	distances                distances
+	handover                 handover
 }
 
 func (q *quickState) count(block *chain.Block, txs [][]byte) {
@@ -78,6 +79,7 @@ func (p *Proposer) plan(h *height.Height, t ahead.Target, now time.Duration) (m 
 	if !isLight {
 		return m, p.halfway(h, t, false, now)
 	}
+	quickAt = max(quickAt, p.firstCut(h, t, now))
 	cutAt := max(quickAt, now)
 	leavesGap := cutAt < m.Due && cutAt+p.Pace.Gap() <= max(m.Due, latest)
 	if !p.mayBeQuick(h, t) || !leavesGap || undecided > 0 && p.isStuck(h, now) {

@@ -62,11 +62,9 @@ func TestTheFirstBlockOfATurnKeepsTheGap(t *testing.T) {
 	s, c, _ := newBusyScript(t, p)
 	first := c.height()
 	s.turns(c, 10)
-	knownbug.Expect(t, "blocks-closer-than-gap", func(t require.TestingT) {
-		for _, b := range c.blocks[first:] {
-			require.GreaterOrEqual(t, b.Header.Time.Since(b.parent().Header.Time), p.gaps[0]*9/10)
-		}
-	})
+	for _, b := range c.blocks[first:] {
+		require.GreaterOrEqual(t, b.Header.Time.Since(b.parent().Header.Time), p.gaps[0]*9/10)
+	}
 }
 
 // newScriptWithASmallValidator has a follower, and enough payments to fill every gap. Its first validator hardly ever leads.
