@@ -1,19 +1,22 @@
-# A native handler with a one-time set-up of over a second is refused for ever
+# A native handler with a one-time set-up of over a second was refused for ever
 
-**Open.** An independent tester (a model) found it. It came with [the trial of each new transaction in a child](bug-recursive-handler-kills-nodes.md), and release 0.4.0 does not have it.
+Found by an independent tester (a model). It came with [the trial of each new transaction in a child](bug-recursive-handler-kills-nodes.md), and release 0.4.0 does not have it.
 
-**How it showed.** A handler builds a table on first use, in 1.5 s. Every call is refused as a runaway.
+**How it showed.** A handler builds a table on first use, in 1.5 s. Every call was refused as a runaway.
 
-**Cause.** The trial ends the child after a second of processor time, before the table is built. The next child begins again.
+**Cause.** The trial ended the child after a second of processor time, before the table was built. The next child began again.
 
-**Options.** None has been built, for lack of time.
+**Fix.** A trial that overruns goes on in the background, for up to a minute, and admission does not wait for it. If it ends, that child makes the next trials, with its table.
+For 3 s the sender is told to send again, and after that it is refused. A transaction that overruns a fourth time in one child is slow each time, and is refused too. A node has one such overtime at once.
 
-| Option | The difficulty |
+| Tried or considered | Result |
 | --- | --- |
-| A longer allowance for an operation's first trial in a child | A runaway ends its child, so every runaway would get that allowance, and hold up admission for as long. The whole trial must also fit in 4 s |
-| Refuse after a second, but let the child finish, and keep it if it does | It looks right, but needs a bound on such children, and an answer that tells the client to try again |
-| No trial | One transaction could kill every node again, which is worse |
+| A longer first trial | Not built. Every runaway would hold up admission for as long |
+| Answer `pool_full` meanwhile | The command reports that at once, so two of the script's five calls failed. After `expires_too_soon` both clients send again by themselves |
+| Refuse only when the overtime has failed | Clients give up after 10 s, so the sender of an endless loop never learned the reason. An existing test showed it. Hence the two limits |
 
-**Until then.** Do such work in `init`. With that one change, the script's five calls succeed.
+**Test.** `TestAHandlerMaySetItselfUpOnFirstUseButNotBeSlowEachTime`. On real processes, all five calls of the tester's script succeed.
 
-**Test.** `bugs/run lazy-table-refused-for-ever` is expected to fail.
+**Cost.** An endless loop is refused after about 4 s instead of 1 s, and keeps one core of each node that it reached busy for a minute. A node has up to two more children.
+
+**Limits.** A set-up of over 4 s has its first transactions refused, and one of over a minute still never ends. A set-up that begins during another transaction's overtime must wait for a later try.

@@ -63,6 +63,8 @@ var refusalCodes = []struct {
 	{ledger.ErrExpiryTooFar, RefusedExpiryTooFar}, {ledger.ErrFeeTooLow, RefusedFee},
 	{ledger.ErrUnknownSender, RefusedUnknownSender}, {ledger.ErrOperation, RefusedOperation},
 	{ledger.ErrPastLease, RefusedHalted}, {ledger.ErrUnauthorized, RefusedUnauthorized}, {ledger.ErrUnrehearsed, RefusedPoolFull},
+	// After this code, clients of every release send again by themselves.
+	{ledger.ErrOvertime, RefusedTooLate},
 }
 
 // RefusalCode returns the code for the reason why no block can hold a transaction.

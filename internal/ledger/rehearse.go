@@ -14,6 +14,10 @@ var (
 	ErrRunaway = fmt.Errorf("%w: in a trial it overflowed the stack, ran out of memory or did not end; tell the application's builder", ErrOperation)
 	// ErrUnrehearsed says nothing about the transaction. Another node, or a later try, may take it.
 	ErrUnrehearsed = errors.New("this node could not try the transaction out; try again")
+	// ErrOvertime means that the trial goes on without its caller. Only a later try can tell a set-up from a runaway.
+	ErrOvertime = errors.New("its trial takes long, perhaps because the application is setting itself up; send it again")
+	// ErrStillInOvertime answers a try that comes too soon, at once.
+	ErrStillInOvertime = fmt.Errorf("%w in a moment", ErrOvertime)
 )
 
 // A Stage calls Rehearse in a process whose death harms nobody.
@@ -63,6 +67,6 @@ func (g *Gate) Rehearse(tx *chain.Tx) error {
 	setting := g.Head.Setting(min(g.clock, g.Head.LeaseEnd, tx.Guard.Expiry))
 	err := g.machine.rules.Watch.Stage.Rehearse(g.application(), g.version, setting, tx)
 	g.version.Check()
-	g.hasFailedRehearsal = err != nil
+	g.hasFailedRehearsal = err != nil && !errors.Is(err, ErrStillInOvertime)
 	return err
 }

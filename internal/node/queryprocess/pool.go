@@ -10,9 +10,9 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"time"
 
 	"harbor/app"
+	"harbor/internal/ledger"
 )
 
 // Besides the query's own failures, Answer has these.
@@ -30,12 +30,17 @@ const maxIdle = 4
 type Pool struct {
 	log  *slog.Logger
 	idle chan *process
+	// stage has the child for rehearsals, which keeps what handlers have set up.
+	stage    chan *process
+	overtime overtime
 	// logged holds faults, at most two for each operation.
 	logged sync.Map
 }
 
 // NewPool starts no process yet.
-func NewPool(log *slog.Logger) *Pool { return &Pool{log: log, idle: make(chan *process, maxIdle)} }
+func NewPool(log *slog.Logger) *Pool {
+	return &Pool{log: log, idle: make(chan *process, maxIdle), stage: make(chan *process, 1), overtime: overtime{sendersWait: sendersWait}}
+}
 
 // IsBuilders reports whether Enable has named an application.
 func IsBuilders(application *app.Application) bool { return slices.Contains(apart, application) }
@@ -49,39 +54,50 @@ func (p *Pool) Answer(application *app.Application, query app.AnyQuery, state ap
 }
 
 func (p *Pool) ask(c call, state app.Reader) ([]byte, error) {
-	child, err := p.take()
+	child, err := take(p.idle)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
+	return p.askChild(child, p.idle, c, state)
+}
+
+// askChild returns the child to idle or stops it. Only after ledger.ErrOvertime is it still the caller's.
+func (p *Pool) askChild(child *process, idle chan *process, c call, state app.Reader) (_ []byte, err error) {
 	// The state may panic, which leaves the child in the middle of a call.
 	var result *outcome
 	isInTime := func() bool { return true }
 	if c.Task == preview || c.Task == rehearse {
-		isInTime = time.AfterFunc(previewLimit, func() { _ = child.command.Process.Kill() }).Stop
+		isInTime = child.killAfter(previewLimit)
 	}
-	defer func() { p.release(child, isInTime() && result != nil) }()
+	defer func() {
+		if isSound := isInTime() && result != nil; !errors.Is(err, ledger.ErrOvertime) {
+			release(idle, child, isSound)
+		}
+	}()
 	result, err = child.run(c, state, func(stack string) {
 		p.log.Error("a query has not returned; tell the application's builder", "query", c.Name, "stack", stack)
 	})
-	if err != nil {
+	if errors.Is(err, ledger.ErrOvertime) {
+		return nil, err
+	} else if err != nil {
 		return nil, child.explain(err)
 	}
 	return result.Answer, result.failure()
 }
 
-func (p *Pool) take() (*process, error) {
+func take(idle chan *process) (*process, error) {
 	select {
-	case child := <-p.idle:
+	case child := <-idle:
 		return child, nil
 	default:
 		return start()
 	}
 }
 
-func (p *Pool) release(child *process, isSound bool) {
+func release(idle chan *process, child *process, isSound bool) {
 	if isSound {
 		select {
-		case p.idle <- child:
+		case idle <- child:
 			return
 		default:
 		}

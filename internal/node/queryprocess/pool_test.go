@@ -76,6 +76,9 @@ func newFixture(t testing.TB) fixture {
 	}
 	pool := NewPool(slog.Default())
 	t.Cleanup(func() {
+		for len(pool.stage) > 0 {
+			(<-pool.stage).stop()
+		}
 		for len(pool.idle) > 0 {
 			(<-pool.idle).stop()
 		}

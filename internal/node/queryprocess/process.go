@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/ledger"
 	"harbor/internal/sandbox/shelf"
 )
 
@@ -20,6 +22,8 @@ type process struct {
 	to           *gob.Encoder
 	from         *gob.Decoder
 	trace        trace
+	// overruns are the latest transactions for which the child had overtime.
+	overruns []chain.TxID
 }
 
 func start() (*process, error) {
@@ -54,13 +58,22 @@ func closeAll(pipes ...*os.File) {
 
 func (p *process) run(c call, state app.Reader, onStuck func(stack string)) (*outcome, error) {
 	p.trace.take()
-	err := p.to.Encode(c)
+	if err := p.to.Encode(c); err != nil {
+		return nil, err
+	}
+	return p.await(state, onStuck)
+}
+
+// await serves a call's reads until its outcome. After ledger.ErrOvertime the call goes on, and may be awaited again.
+func (p *process) await(state app.Reader, onStuck func(stack string)) (_ *outcome, err error) {
 	for err == nil {
 		var s step
 		switch err = p.from.Decode(&s); {
 		case err != nil:
 		case s.Outcome != nil:
 			return s.Outcome, nil
+		case s.OverrunAt != "":
+			err = &failure{ledger.ErrOvertime, s.OverrunAt}
 		case s.Read != nil:
 			err = p.to.Encode(s.Read.from(state))
 		default:
@@ -77,6 +90,11 @@ func (r *read) from(state app.Reader) (e entry) {
 		e.Value, e.Found = state.Get(r.Key)
 	}
 	return e
+}
+
+// killAfter returns a function that calls the kill off, and reports whether it was in time.
+func (p *process) killAfter(limit time.Duration) (isInTime func() bool) {
+	return time.AfterFunc(limit, func() { _ = p.command.Process.Kill() }).Stop
 }
 
 // stop may be called twice. A child that is already exiting keeps its status.

@@ -2,7 +2,9 @@ package queryprocess
 
 import (
 	"runtime"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,12 +27,28 @@ func (t trap) spring(piece trap) uint64 {
 
 func (t trap) Check() error { t.spring("check"); return nil }
 
+func work() {
+	for before := processorTime(); processorTime()-before < rehearsalTime*3/2; {
+		runtime.Gosched()
+	}
+}
+
 var (
+	// setUps are what a handler does first. Only "slow" does it each time.
+	setUps = map[trap]func(){
+		"builds a table": sync.OnceFunc(work),
+		"waits":          sync.OnceFunc(func() { time.Sleep(previewLimit + time.Second) }),
+		"slow":           work,
+	}
 	walk = app.NewOperation("walk", func(c *app.Context, t trap) error {
 		for t == "loop" {
 			runtime.Gosched()
 		}
-		scores.Set(c, 0, t.spring("handler"))
+		if setUp := setUps[t]; setUp != nil {
+			setUp()
+		}
+		score, _ := scores.Get(c, 0)
+		scores.Set(c, 0, score+t.spring("handler"))
 		return nil
 	}).Touching(func(_ *app.Hints, t trap) { t.spring("hints") }).Spending(func(_ *app.View, t trap) uint64 { return t.spring("spending") })
 	maze = &app.Application{Name: "maze", Version: 1, Operations: []app.AnyOperation{walk}}
@@ -45,8 +63,8 @@ func rehearsal(t testing.TB, p *Pool, into trap) func() error {
 	})
 	require.NoError(t, err)
 	return func() error {
-		// A busy machine may give no verdict.
-		for range 30 {
+		// A busy machine gives no verdict, nor does a child in overtime.
+		for began := time.Now(); time.Since(began) < 3*time.Minute; time.Sleep(20 * time.Millisecond) {
 			if err = p.Rehearse(maze, draft, setting, tx); err == nil || err == ledger.ErrRunaway { //nolint:errorlint // It is returned bare.
 				break
 			}
@@ -61,6 +79,25 @@ func TestARehearsalFindsARunawayInEachPieceOfAnOperation(t *testing.T) {
 		require.ErrorIs(t, rehearsal(t, f.Pool, piece)(), ledger.ErrRunaway, piece)
 		require.NoError(t, rehearsal(t, f.Pool, "none")(), piece)
 	}
+}
+
+func TestAHandlerMaySetItselfUpOnFirstUseButNotBeSlowEachTime(t *testing.T) {
+	for setUp, want := range map[trap]error{"builds a table": nil, "waits": nil, "slow": ledger.ErrRunaway} {
+		t.Run(string(setUp), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			f.overtime.sendersWait = setUpTime
+			require.ErrorIs(t, rehearsal(t, f.Pool, setUp)(), want)
+		})
+	}
+}
+
+func TestASetUpThatOutlastsItsSendersWaitServesLaterTries(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.overtime.sendersWait = 0
+	try := rehearsal(t, f.Pool, "waits")
+	require.Eventually(t, func() bool { return try() == nil }, 3*time.Minute, 100*time.Millisecond)
 }
 
 func BenchmarkARehearsal(b *testing.B) {

@@ -39,13 +39,16 @@ type call struct {
 	Request           []byte
 	// Setting takes the place of Moment in a preview.
 	Setting ledger.Setting
+	// MayOverrun has a rehearsal that takes too long say so and go on. Otherwise the child exits.
+	MayOverrun bool
 }
 
 // A step is what the process sends. It has one of its fields.
 type step struct {
-	Read    *read
-	StuckAt string
-	Outcome *outcome
+	Read      *read
+	StuckAt   string
+	OverrunAt string
+	Outcome   *outcome
 }
 
 // A read is a Get of Key, or a Seek from it. The node replies with an entry.
@@ -96,10 +99,13 @@ func allStacks() string {
 	return string(stacks[:runtime.Stack(stacks, true)])
 }
 
-func (c *call) run(state app.Reader) outcome {
+func (c *call) run(n *node) outcome {
+	if c.Task == rehearse {
+		defer c.watch(n)()
+	}
 	// The node is the same program, so both names are known.
 	application := apart[slices.IndexFunc(apart, func(a *app.Application) bool { return a.Name == c.Application })]
-	answer, err := c.perform(application, state)
+	answer, err := c.perform(application, n)
 	if err != nil {
 		return outcome{Code: app.FailureCode(err), Detail: err.Error(), Stack: app.PanicStack(err)}
 	}

@@ -38,14 +38,14 @@ func (p *Pool) show(application *app.Application, c call, deadline time.Time) (t
 	if time.Until(deadline) <= 0 {
 		return nil, late
 	}
-	child, err := p.take()
+	child, err := take(p.idle)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	ending := time.AfterFunc(time.Until(deadline), func() { _ = child.command.Process.Kill() })
 	result, err := child.run(c, nil, func(string) {})
 	if inTime := ending.Stop(); err == nil {
-		p.release(child, inTime)
+		release(p.idle, child, inTime)
 		return result.Answer, result.failure()
 	} else if err = child.explain(err); !inTime {
 		err = late
