@@ -120,6 +120,7 @@ web-check: web
 # The client against a devnet, and the explorer in Chromium.
 web-test: web
 	$(MAKE) build
+	$(VECTOR) go test -count=1 -parallel 8 -run AmongFaultyNodes/TypeScript ./client -typescript
 	npm --prefix web test
 
 # An archive for each platform in dist/, and their checksums. Each has the source too, which the manual links into

@@ -24,8 +24,8 @@ const (
 	maxSmallBytes = 512 << 10
 )
 
-// smallMethods are those that programs poll. Their answers grow only with the set of validators.
-var smallMethods = []string{"GetStatus", "GetHeader", "GetValidators"}
+// smallMethods have answers that grow only with the set of validators. The TypeScript client has the same list.
+var smallMethods = []string{"GetStatus", "GetHeader", "GetValidators", "GetGenesis", "GetStanding", "GetAttendance", "GetInbox", "Deliver"}
 
 type answerCodec struct{}
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"harbor/api/harborv1"
@@ -80,6 +81,20 @@ func TestAPageThatEndsWithAFullBlockIsRead(t *testing.T) {
 	page, err := cannedNode{http.StatusOK, encodePage(t, full, full)}.dial().GetBlocks(t.Context(), new(harborv1.GetBlocksRequest))
 	require.NoError(t, err)
 	require.Len(t, page.Blocks[1].Results, chain.MaxBlockTxs+1)
+}
+
+func TestOtherSmallAnswersAreNotGivenTheRoomOfAPage(t *testing.T) {
+	for size, isRead := range map[int]bool{256 << 10: true, 1 << 20: false} {
+		node := cannedNode{http.StatusOK, protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, size))}.dial()
+		_, genesis := node.GetGenesis(t.Context(), new(harborv1.GetGenesisRequest))
+		_, standing := node.GetStanding(t.Context(), new(harborv1.GetStandingRequest))
+		_, attendance := node.GetAttendance(t.Context(), new(harborv1.GetAttendanceRequest))
+		_, inbox := node.GetInbox(t.Context(), new(harborv1.GetInboxRequest))
+		_, delivery := node.Deliver(t.Context(), new(harborv1.DeliverRequest))
+		for i, err := range []error{genesis, standing, attendance, inbox, delivery} {
+			require.Equal(t, isRead, err == nil, "call %d: %v", i, err)
+		}
+	}
 }
 
 func TestAStatusIsNotGivenTheRoomOfAPage(t *testing.T) {

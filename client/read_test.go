@@ -185,6 +185,11 @@ func TestTransactionIsPendingAndThenSaved(t *testing.T) {
 // worldWithPayments has two payments to bob, and one to carol, in each of five blocks.
 func worldWithPayments(t *testing.T) *world {
 	w := newWorld(t, 5*time.Second)
+	w.makePayments()
+	return w
+}
+
+func (w *world) makePayments() {
 	w.Edit(func(n *ledgertest.Network) {
 		for i := range uint64(5) {
 			n.Consumer("quill").Send("alice", slices.Concat(pay(bob, 2*i+1), pay(carol, 100))...)
@@ -192,7 +197,6 @@ func worldWithPayments(t *testing.T) *world {
 			n.Step()
 		}
 	})
-	return w
 }
 
 func depositsOf(t *testing.T, l *client.Ledger, after client.Cursor) (events []client.Event, amounts []uint64) {
@@ -214,27 +218,6 @@ func TestEventsResumeFromEveryCursorExactlyOnce(t *testing.T) {
 		require.NoError(t, cursor.UnmarshalText([]byte(event.Cursor.String())))
 		_, rest := depositsOf(t, quill, cursor)
 		require.Equal(t, amounts[i+1:], append([]uint64{}, rest...))
-	}
-}
-
-func TestNoEventCanBeLeftOutOrForged(t *testing.T) {
-	for name, change := range map[string]func(*harborv1.GetBlocksResponse){
-		"a result is dropped": func(r *harborv1.GetBlocksResponse) { r.Blocks[1].Results = r.Blocks[1].Results[1:] },
-		"a result is altered": func(r *harborv1.GetBlocksResponse) { r.Blocks[1].Results[0][40]++ },
-		"a block is dropped":  func(r *harborv1.GetBlocksResponse) { r.Blocks = slices.Delete(r.Blocks, 1, 2) },
-		"the first is":        func(r *harborv1.GetBlocksResponse) { r.Blocks = r.Blocks[1:] },
-		"all are":             func(r *harborv1.GetBlocksResponse) { r.Blocks = nil },
-		"a block is made up": func(r *harborv1.GetBlocksResponse) {
-			r.Blocks[1].Results[0][40]++
-			r.Blocks[1].Block.Header.Results = chain.NewResultTree(r.Blocks[1].Results).Root().String()
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := worldWithPayments(t)
-			lieIn(change)(w.bad)
-			_, amounts := depositsOf(t, w.quill(), client.Cursor{})
-			require.Equal(t, []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}, amounts)
-		})
 	}
 }
 

@@ -14,7 +14,6 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/codec"
 	"harbor/internal/engine"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
@@ -26,31 +25,6 @@ func onProgress(change func(*harborv1.Progress)) func(proto.Message) {
 			change(progress)
 		}
 	}
-}
-
-func onReceipts(change func(*harborv1.Receipts)) func(*servertest.Port) {
-	return func(p *servertest.Port) {
-		p.Lie(onProgress(func(progress *harborv1.Progress) {
-			for _, group := range progress.Receipts {
-				change(group)
-			}
-		}))
-	}
-}
-
-func onResult(change func(*chain.Result)) func(*servertest.Port) {
-	return onReceipts(func(r *harborv1.Receipts) {
-		result, _ := codec.Decode[chain.Result](r.EncodedResults[0])
-		change(&result)
-		r.EncodedResults[0] = codec.Encode(&result)
-	})
-}
-
-// expand turns a lone compact receipt, whose joint proof is its own, into the plain form.
-func expand(r *harborv1.Receipts) {
-	result, _ := codec.Decode[chain.Result](r.EncodedResults[0])
-	r.Results = []*harborv1.ProvenResult{{Result: api.Result(&result), Index: r.Indexes[0], Proof: r.JointProof}}
-	r.Indexes, r.EncodedResults, r.JointProof = nil, nil, nil
 }
 
 func refusing(code string) servertest.Conduct {
@@ -68,48 +42,6 @@ func sendToRefusers(t *testing.T, l *client.Ledger, tx *chain.Tx) (err error) {
 		}
 	}
 	return err
-}
-
-func TestPaymentIsSavedOnceWhateverTheEntryNodeDoes(t *testing.T) {
-	for name, spoil := range map[string]func(*servertest.Port){
-		"is well":               func(*servertest.Port) {},
-		"is dead":               (*servertest.Port).Kill,
-		"is frozen":             (*servertest.Port).Freeze,
-		"drops it":              func(p *servertest.Port) { p.Behave(servertest.Conduct{Swallowing: true}) },
-		"is cut off":            func(p *servertest.Port) { p.Behave(servertest.Conduct{Lagging: true}) },
-		"is catching up":        func(p *servertest.Port) { p.Behave(refusing(engine.RefusedCatchingUp)) },
-		"has a full pool":       func(p *servertest.Port) { p.Behave(refusing(engine.RefusedPoolFull)) },
-		"forges a failure":      onResult(func(r *chain.Result) { r.Failure = "insufficient_funds" }),
-		"forges an amount":      onResult(func(r *chain.Result) { r.Events[0].Amount++ }),
-		"sends the plain form":  onReceipts(expand),
-		"forges the plain form": onReceipts(func(r *harborv1.Receipts) { expand(r); r.Results[0].Result.Events[0].Amount++ }),
-		"forges a certificate":  onReceipts(func(r *harborv1.Receipts) { r.Block.Certificate.Signatures[0]++ }),
-		"sends half of a proof": onReceipts(func(r *harborv1.Receipts) { r.JointProof = r.JointProof[:16] }),
-		"saves it and says that it refused": func(p *servertest.Port) {
-			p.Lie(onProgress(func(progress *harborv1.Progress) {
-				progress.Receipts, progress.Accepted = nil, nil
-				progress.Refusals = []*harborv1.Refusal{{Code: engine.RefusedUnknownSender}}
-			}))
-		},
-		"saves it and says that it expired": func(p *servertest.Port) {
-			p.Lie(onProgress(func(progress *harborv1.Progress) {
-				for _, group := range progress.Receipts {
-					progress.Expired = append(progress.Expired, chain.TxID(group.EncodedResults[0]).String())
-				}
-				progress.Receipts = nil
-			}))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := runningWorld(t)
-			quill := w.quill()
-			spoil(w.bad)
-			receipt := w.mustPay(quill, 25)
-			require.Equal(t, uint64(25), receipt.Events[0].Amount)
-			require.NoError(t, w.connect(w.profile(), client.Options{}).VerifyReceipt(t.Context(), receipt))
-			require.Equal(t, uint64(25), w.paid(quill))
-		})
-	}
 }
 
 func TestSendAllGivesEachTransactionOneOutcome(t *testing.T) {

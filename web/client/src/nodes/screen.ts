@@ -7,6 +7,18 @@ import { join } from "../module/interrupt.js";
 
 /** Is api.MaxResponseBytes in Go. */
 const mostMessageBytes = 96 << 20;
+/** These answers grow only with the set of validators. Go has the same list and limit. */
+const smallMethods = new Set([
+  "GetStatus",
+  "GetHeader",
+  "GetValidators",
+  "GetGenesis",
+  "GetStanding",
+  "GetAttendance",
+  "GetInbox",
+  "Deliver",
+]);
+const mostSmallBytes = 512 << 10;
 /** An error, and the end of a stream, are JSON. */
 const mostErrorBytes = 64 << 10;
 /** A full block has 131,073 results. */
@@ -21,8 +33,9 @@ export type Screen = (part?: Uint8Array) => void;
 const tooLarge = () => new ConnectError("its answer is too large", Code.ResourceExhausted);
 
 /** Returns the screen for one response to a method. */
-export function screenFor({ methodKind, output }: DescMethod, { status }: Response): Screen {
+export function screenFor({ name, methodKind, output }: DescMethod, { status }: Response): Screen {
   if (status !== 200) return screenWhole(mostErrorBytes);
+  if (smallMethods.has(name)) return screenWhole(mostSmallBytes, output);
   return methodKind === "unary" ? screenWhole(mostMessageBytes, output) : screenStream(output);
 }
 
