@@ -13,4 +13,11 @@ This bug is open.
 **Why it is open.** A node still starts such an application if no test ran both handlers natively. Counting every collection beneath any application for all of them would refuse programs that run today,
 in which two applications each have a package for storage. Failing the transaction is no cure either, since what a node has seen depends on when it started.
 
+**A second attempt, not kept.** A package can use only collections that were declared before its own, so the check was made to count those too. It refused the faulty application.
+It also refused the second of two sound ones, each with its own package `store` and a map `scores` in it.
+
+**Why no check at start can be exact.** Take the faulty program, and remove the one line in which its handler touches the borrowed collection. Every declaration is the same, in the same order, and the program is sound.
+So only a running handler, or a list of collections from the builder, can tell the two apart. Programs of 0.4.0 have no such list.
+What is left to try is to fail a transaction that itself uses both, which every node would judge alike. That would miss two handlers that use one each.
+
 **Test.** `TestHandlersThatUseTwoCollectionsOfOneNameFailTheTest` passes. `TestACollectionFromBeneathAnotherApplicationCountsToo` is expected to fail.
