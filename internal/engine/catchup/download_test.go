@@ -299,3 +299,22 @@ func TestALargeStateIsStoredBesideTheEngineHoweverLongTheDiskTakes(t *testing.T)
 		require.Equal(t, isOvertaken, folder.Used() == 0)
 	}
 }
+
+// Each turn of the engine may run a long block, so the turns decide how fast a download goes beside blocks.
+func TestStoringBesideTheEngineCostsADownloadNoMoreTurns(t *testing.T) {
+	turns := func(isBeside bool) (count int) {
+		l := newLaggard(t, steadyHistory(t, 6).withChunks(t, 10*chunkWindow), 4, counting(new(int)))
+		l.config.Snapshots.Large = largestate.Folder{FS: memdisk.New(), Limits: largestate.Usual.Limits}
+		var waiting []func()
+		if isBeside {
+			l.config.Snapshots.Chore = func(work, done func()) { waiting = append(waiting, work, done) }
+		}
+		require.True(t, l.runUntil(time.Minute, func() {
+			for count++; len(waiting) > 0; waiting = waiting[1:] {
+				waiting[0]()
+			}
+		}, l.isLevel))
+		return count
+	}
+	require.LessOrEqual(t, turns(true), turns(false)+1)
+}

@@ -64,6 +64,10 @@ func (s *Sync) gather(head *ledger.Head) (Found, error) {
 		s.lackRoom(b.err)
 		return Found{}, nil
 	case b.tree == nil:
+		if b.err == nil && s.storesBeside() {
+			// The engine may run a long block before it comes back.
+			s.beginBatch()
+		}
 		return Found{}, b.err
 	case r.height <= head.Height:
 		b.tree.Close()
@@ -71,6 +75,8 @@ func (s *Sync) gather(head *ledger.Head) (Found, error) {
 	}
 	return s.finish(b.tree)
 }
+
+func (s *Sync) storesBeside() bool { return s.download.pages != nil && s.config.Snapshots.Chore != nil }
 
 // beginBatch asks for chunks, and stores any that have come. Those of a large state are stored beside the engine, since a busy
 // disk may take half a minute over them.
@@ -99,7 +105,7 @@ func (s *Sync) beginBatch() {
 		chunks = append(chunks, got.message.Chunk)
 	}
 	work, done := func() { b.store(d, chunks) }, func() { b.isDone, s.wake = true, 0 }
-	if d.batch = b; d.pages != nil && s.config.Snapshots.Chore != nil {
+	if d.batch = b; s.storesBeside() {
 		s.config.Snapshots.Chore(work, done)
 	} else {
 		work()

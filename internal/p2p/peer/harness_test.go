@@ -69,7 +69,8 @@ func newNode(t testing.TB, options ...option) *node {
 		apply(&config, &timing)
 	}
 	var err error
-	n.Mesh, err = start(config, timing)
+	// A peer that is already dialling this address links before start returns. Its call waits for the lock.
+	n.locked(func() { n.Mesh, err = start(config, timing) })
 	require.NoError(t, err)
 	if len(n.self.keys) > 0 {
 		n.key = n.self.keys[0]
