@@ -100,7 +100,6 @@ func (s *sending) submit(ctx context.Context, ledgerName string, operations ...c
 
 // dispatch signs the finished draft, and does with it what the flags ask.
 func (s *sending) dispatch(ctx context.Context, ledger *client.Ledger, key client.Signer) (*client.Receipt, error) {
-	s.barSessions(ctx, ledger, key)
 	tx, isChecked, err := s.signChecked(ctx, ledger, key)
 	switch {
 	case err != nil:

@@ -16,3 +16,5 @@ Putting the provider's state in the network file would have left each consumer's
 **What is left.** By reading, a module still comes only from an API. A ledger's only validator has no other validator to ask. Both need `states/` and `modules/` from a backup.
 
 **A consumer's first state** still came only from an API, if the host had yet to learn of that ledger. Another tester (a model) showed it, and its script passes now that a launched ledger's start asks the peers too. No test in the project covers that call.
+
+**A retired ledger's** did too, until the supervisor was started again. A third tester (a model) showed that. Its keeper now asks the peers as well, the script passes, and `TestARetiredLedgersFirstStateComesOverPeerLinksIfNoAPIGivesIt` failed before.

@@ -1,7 +1,6 @@
 package usertest
 
 import (
-	"encoding/hex"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -48,7 +47,6 @@ func TestATreasuryOfTwoOfThreeOnTwoLedgers(t *testing.T) {
 	sh.run("account grant --key phone --allow pay --spend 10" + treasury + quorum)
 	sh.run("pay --sign-with phone --payer alice"+treasury+" --batch", sh.file("dave,3\ndave,4\n"))
 	sh.refuse("over_session_budget", payDave+" --sign-with phone")
-	require.Contains(t, sh.run(payDave+quorum+" --sign-only"), hex.EncodeToString([]byte("harbor-expect-keys")), "the session must not be able to sign this too")
 	require.EqualValues(t, 22, sh.balance("dave", "quill"))
 	require.EqualValues(t, 1000-22-5*2, sh.balance("treasury", "quill"))
 

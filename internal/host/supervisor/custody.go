@@ -91,6 +91,9 @@ func (r *retirees) secure(ctx context.Context, l *ledger, record *retirement) (e
 		err = r.withSet(ctx, genesis, func(holders, _ *client.Ledger) error {
 			return network.FetchState(ctx, r.Home, holders, genesis.FirstState, network.LongestState)
 		})
+		if err != nil && r.replaceStateFromPeers(ctx, genesis) == nil {
+			err = nil
+		}
 		l.endWait()
 	}
 	switch {
