@@ -318,3 +318,18 @@ func TestStoringBesideTheEngineCostsADownloadNoMoreTurns(t *testing.T) {
 	}
 	require.LessOrEqual(t, turns(true), turns(false)+1)
 }
+
+// Blocks would otherwise take the source's places, and leave the download one chunk at a time.
+func TestADownloadAsksOnWhileItsDiskIsAtWork(t *testing.T) {
+	given := 0
+	l := newLaggard(t, steadyHistory(t, 6).withChunks(t, 2*chunkWindow), 4, counting(&given))
+	l.config.Snapshots.Large = largestate.Folder{FS: memdisk.New(), Limits: largestate.Usual.Limits}
+	l.config.Snapshots.Chore = func(work, done func()) {
+		if l.download.mayReplay() {
+			work()
+			done()
+		}
+	}
+	l.runUntil(5*time.Second, idle, l.isLevel)
+	require.Equal(t, chunkWindow, given)
+}

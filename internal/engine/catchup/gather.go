@@ -41,8 +41,9 @@ func (s *Sync) gather(head *ledger.Head) (Found, error) {
 	if b == nil {
 		return Found{}, nil
 	}
+	// Blocks would take the places that this batch's answers have left at their sources.
 	for _, index := range b.window {
-		s.asker.want(chunkAt(r.height, index), r.isHelper)
+		s.asker.askAhead(chunkAt(r.height, index), r.isHelper)
 	}
 	if !b.isDone {
 		return Found{}, nil
