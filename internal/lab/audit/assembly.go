@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harbor/chain"
+	"harbor/codec"
 	"harbor/internal/crosschain/provider"
 )
 
@@ -12,6 +13,8 @@ const (
 	voteLifetime = 7 * chain.Day
 	// mostVotes is how many one validator may have open. Before version 4 of the rules it was earlyVotes, and one more displaced the oldest.
 	mostVotes, earlyVotes = 64, 8
+	// mostVoteBytes bounds one validator's motions and their lapses, from the same version on.
+	mostVoteBytes = 8 << 10
 )
 
 // An assembly counts validators' votes, so that the audit knows the settings in force and which
@@ -52,12 +55,22 @@ func (a *assembly) vote(b *block, ballot provider.Ballot) error {
 		own = own[max(len(own)-earlyVotes, 0):]
 	}
 	a.open[ballot.Validator] = own
-	// Under these rules a vote on terms may concern a gap or a module, so the audit cannot always tell whether it was kept.
-	sure := slices.DeleteFunc(slices.Clone(own), func(v standingVote) bool { return v.motion.Terms != nil })
-	if len(sure) > mostVotes {
-		return fmt.Errorf("%s has %d votes open", ballot.Validator, len(sure))
+	if size := sizeOf(own); b.rules >= chain.StrictRules && !ballot.Withdraw && (len(own) > mostVotes || size > mostVoteBytes) {
+		return fmt.Errorf("%s has %d votes open, of %d bytes", ballot.Validator, len(own), size)
 	}
 	return nil
+}
+
+func sizeOf(votes []standingVote) int {
+	type stored struct {
+		Motion   provider.Motion
+		LapsesAt chain.Time
+	}
+	var all []stored
+	for _, v := range votes {
+		all = append(all, stored{v.motion, v.cast.Add(voteLifetime)})
+	}
+	return len(codec.Encode(&all))
 }
 
 // isSettled reports whether a vote comes after its quorum. It is then not kept for another time.
@@ -121,7 +134,10 @@ func (a *assembly) decide(b *block, signers *chain.Set) {
 		case motion.Retire != nil:
 			a.votedOut[*motion.Retire] = true
 		case motion.Terms != nil:
-			a.terms.carryOut(motion)
+			// Terms can be void for reasons that are not followed here, such as a fee that the voters cannot pay.
+			if !slices.Contains(b.ownEvents(), chain.Event{Kind: provider.EventVoid, Subject: motion.ID().String()}) {
+				a.terms.carryOut(motion)
+			}
 		default:
 			a.settings = a.amended(motion, b.rules)
 		}

@@ -2,10 +2,12 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
@@ -69,6 +71,46 @@ func TestAVotePastTheLimitIsCaught(t *testing.T) {
 	own := r.ledgers[chain.ProviderName]
 	r.certified, own.history.Txs, own.all[len(own.all)-1].results[0].Failure = true, nil, ""
 	r.requireViolation(t, Stake, "votes open")
+}
+
+// Each case gives v0's votes in turn. The provider takes as many as it has room for, and the audit must mind one more.
+func TestAVoteOnTermsOrOfManyBytesPastTheLimitIsCaught(t *testing.T) {
+	const quill = 1
+	onTerms := func(name, value string) provider.Motion {
+		motion := motionFor(name, value)
+		motion.Terms = &provider.TermsChange{Ledger: quill}
+		return motion
+	}
+	for name, motionOf := range map[string]func(i int) provider.Motion{
+		"fees": func(i int) provider.Motion {
+			return provider.Motion{Terms: &provider.TermsChange{Fee: new(uint64(100 + i))}}
+		},
+		"prices": func(i int) provider.Motion { return onTerms("state_price", fmt.Sprint(100+i)) },
+		"gaps":   func(i int) provider.Motion { return onTerms("block_gap", fmt.Sprint(100+i, "ms")) },
+		"bytes": func(i int) provider.Motion {
+			return provider.Motion{Settings: slices.Repeat(motionFor("max_validators", fmt.Sprint(10+i)).Settings, 16)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := found(t, ledgertest.Config{Stakes: ledgertest.Equal(4, 1000), Consumers: []string{"quill"}})
+			r.net.Pass(onTerms("block_gap", "50ms"))
+			failure := ""
+			for i := 0; failure == "" && i <= mostVotes; i++ {
+				// The provider takes a vote for what is already so, and it needs no room.
+				r.net.Do("v0", voteOf("v0", onTerms("block_gap", "50ms")))
+				failure = r.net.Attempt("v0", voteOf("v0", motionOf(i)))
+			}
+			require.Equal(t, app.FailureCode(provider.ErrTooManyVotes), failure)
+			r.take(t)
+			_, err := r.audit()
+			require.NoError(t, err)
+
+			r.take(t)
+			own := r.ledgers[chain.ProviderName]
+			r.certified, own.history.Txs, own.all[len(own.all)-1].results[0].Failure = true, nil, ""
+			r.requireViolation(t, Stake, "votes open")
+		})
+	}
 }
 
 // The third rules keep eight votes of a validator, and the provider keeps none for what is already so.
