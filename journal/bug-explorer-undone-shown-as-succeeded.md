@@ -8,6 +8,6 @@
 
 **Fix.** All three pages share `useLastHeight` and `fateOf`. A block's page also calls a transfer `sent`, since it may yet come back.
 
-**Test.** "a payment past a ledger's end is undone on its block's page and in its payee's activity", in `web/explorer/test/takeover.test.ts`.
+**Test.** "a payment past a ledger's end is undone on its block's page and in its payee's activity", in `web/explorer/test/takeover.test.ts`. The word `sent` has its test in `answers.test.ts`.
 
 **Cost.** One more query of the provider on a retired ledger's pages.

@@ -172,6 +172,39 @@ test("a transfer that comes back is headed as returned", async () => {
   await visitor.row("Activity on quill", /transfer returned.*order 8.*destination not running.*31 quill/).waitFor();
 });
 
+test("a block's page does not call a transfer succeeded, since it may come back", async () => {
+  const { height } = await save(
+    "quill",
+    "alice",
+    assets.send({ ledger: 99, to: keyOf("bob").address, asset: 1, amount: 4321 }),
+  );
+  await visitor.open(`ledger/1/block/${height}`);
+  const status = visitor.row("Transactions", "4,321").locator('[data-head="Status"]');
+  await status.getByText(/^(sent|succeeded)$/).waitFor();
+  assert.equal(await status.textContent(), "sent");
+});
+
+test("a shared account's keys stand apart, and a proposal's last officer is not called its signer", async () => {
+  const keys = "--key alice --key bob --threshold 2";
+  const { address } = await devnet.run<{ address: string }>(
+    `harbor account create treasury ${keys} --ledger quill --from alice`,
+  );
+  await save("quill", "alice", pay(address, 1000));
+  await devnet.run("harbor pay --ledger quill --from treasury --sign-with alice --to bob --amount 5 --propose");
+  const { id } = await devnet.run<{ id: string }>(
+    "harbor account approve 1 --ledger quill --from treasury --sign-with bob",
+  );
+  await visitor.open(`ledger/1/tx/${id}`);
+  await page.getByText("Last approval by").waitFor();
+  await page.getByText("Its earlier approvals are in the sender’s activity").waitFor();
+  assert.equal(await page.getByText("Signed by").count(), 0);
+
+  await visitor.open(`account/${address}?ledger=1`);
+  await visitor.row("Activity on quill", "proposal made").waitFor();
+  const officers = await visitor.row("Keys", "quill").locator(".beside").textContent();
+  assert.match(officers ?? "", /^hb1\S+ hb1\S+ $/);
+});
+
 test("a transfer is followed to its delivery, and its funds are shown apart from the ledger's own", async () => {
   const payee = Key.generate().address;
   const { id } = await devnet.run<{ id: string }>(
