@@ -11,8 +11,8 @@ It reads a motion's values with the motion's own methods, as it does settings.
 
 **Test.** All five cases of `TestAVoteForWhatIsAlreadySoDisplacesNone` fail without the fix. The audit was not run on real processes under rules 3.
 
-**What the audit still passes.** None of these is one of the promises that it checks, and none was attempted here. [The manual](../docs/testing.md#the-audit) now lists them.
+**What the audit still passes.** None of these is one of the promises that it checks, and none was attempted here.
 
-- A provider that keeps too many votes on terms, or too many bytes of votes. The audit does not follow gaps and modules, so it cannot always tell that such a vote was kept.
-- A sweep that ends a few blocks late, or a window of downtime that ends later than it could have. [No block shows the first](bug-audit-waits-for-later-sweeps.md).
-- A wrong node of a validator that publishes no API, and that the profile does not list. The audit cannot find it.
+- A provider that keeps too many votes on terms, or too many bytes of votes. The audit does not follow gaps and modules, so it cannot always tell that such a vote was kept. That [is now fixed](bug-audit-misses-votes-on-terms.md).
+- A sweep that ends a few blocks late, or a window of downtime that ends later than it could have. That [is an open bug](bug-audit-misses-late-penalty.md).
+- A wrong node of a validator that publishes no API, and that the profile does not list. No audit can ask a node whose address it is not told, so that is a limit.

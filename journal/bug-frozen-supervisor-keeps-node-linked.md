@@ -1,6 +1,6 @@
 # A node whose supervisor was frozen went on passing for its validator
 
-Found by a review, as a wait without a bound in `signerconn.exchange`. We showed it on real processes while looking for the [unexplained long takeovers](shifts.md). **One longer pause is still unexplained.**
+Found by a review, as a wait without a bound in `signerconn.exchange`. We showed it on real processes while looking for the [unexplained long takeovers](shifts.md). **Longer pauses remain, as [an open bug](bug-unlinked-standbys-take-over-slowly.md).**
 
 **How it showed.** Of four validators one was down, and two had standbys. We froze the supervisors of both first hosts, 4 s apart, and left their nodes running. The second takeover stopped the ledger for 2.8 to 13 s, and for over 5 s in three of seven tries.
 Twelve takeovers after a kill, after a freeze of the whole host, or by a standby whose data had been wiped took at most 2.7 s.

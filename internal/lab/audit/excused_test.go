@@ -9,6 +9,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -152,31 +153,58 @@ func TestAnExcusedOutageOfTheProvidersOwnMayJoinALaterPenalty(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// withOutageAmidASweep ends as the report of an outage sets off for the provider.
 // Alice backs one double-sign and the outage, and bob the double-sign that brings the ban. One packet brings both of hers.
+func withOutageAmidASweep(t *testing.T, inOutage uint64) *recording {
+	r := foundWithCloseSlashes(t, chain.NewestRules)
+	n, quill := r.net, r.net.Consumer("quill")
+	n.Do("bob", delegate("v1", 5000))
+	n.Run(3 * chain.Second)
+	ofBob := quill.DoubleSign("v1", quill.Head().Height)
+	n.Do("bob", undelegate("v1", 5000))
+	n.Do("alice", delegate("v1", 5000))
+	n.Run(3 * chain.Second)
+	ofAlice := quill.DoubleSign("v1", quill.Head().Height)
+	n.Do("alice", delegate("v1", inOutage-5000))
+	n.Run(3 * chain.Second)
+	quill.Cut, quill.Absent = true, []string{"v1"}
+	quill.Offer(ofAlice)
+	n.Provider.Offer(ofBob)
+	n.Run(15 * chain.Second)
+	quill.Cut = false
+	return r
+}
+
 func TestDowntimeIsWeighedAgainstTheSumOfThePeaksThatASweepHasYetToFind(t *testing.T) {
 	for inOutage, penalties := range map[uint64]int{8000: 1, 15_000: 2} {
-		r := foundWithCloseSlashes(t, chain.NewestRules)
-		n, quill := r.net, r.net.Consumer("quill")
-		n.Do("bob", delegate("v1", 5000))
-		n.Run(3 * chain.Second)
-		ofBob := quill.DoubleSign("v1", quill.Head().Height)
-		n.Do("bob", undelegate("v1", 5000))
-		n.Do("alice", delegate("v1", 5000))
-		n.Run(3 * chain.Second)
-		ofAlice := quill.DoubleSign("v1", quill.Head().Height)
-		n.Do("alice", delegate("v1", inOutage-5000))
-		n.Run(3 * chain.Second)
-		quill.Cut, quill.Absent = true, []string{"v1"}
-		quill.Offer(ofAlice)
-		n.Provider.Offer(ofBob)
-		n.Run(15 * chain.Second)
-		quill.Cut = false
-		n.Run(30 * chain.Second)
+		r := withOutageAmidASweep(t, inOutage)
+		r.net.Run(30 * chain.Second)
 		r.take(t)
 		require.Len(t, r.claims, penalties)
 		_, err := r.audit()
 		require.NoError(t, err)
 	}
+}
+
+// The record ends with the block that had to weigh the outage, and the doctored provider has not yet done so.
+func TestDowntimeThatIsWeighedLateIsCaught(t *testing.T) {
+	r := withOutageAmidASweep(t, 15_000)
+	r.net.RunUntil(30*chain.Second, func() bool {
+		return len(ledgertest.Ask(r.net.Provider, provider.PenaltiesQuery, provider.PenaltiesRequest{}).Penalties) == 2
+	})
+	r.take(t)
+	_, err := r.audit()
+	require.NoError(t, err)
+
+	r.take(t)
+	own := r.ledgers[chain.ProviderName]
+	weighed, _ := own.find(t, provider.OffenceDowntime)
+	require.Same(t, own.all[len(own.all)-1], weighed)
+	weighed.drop(provider.OffenceDowntime, provider.EventProven)
+	r.claims = slices.DeleteFunc(r.claims, func(p provider.Penalty) bool { return p.Offence == provider.OffenceDowntime })
+	r.certified = true
+	_, err = r.audit()
+	knownbug.Expect(t, "audit-misses-late-penalty", func(t require.TestingT) { require.ErrorContains(t, err, "goes unpunished") })
 }
 
 // The provider rightly excuses this outage. An audit that is told of a higher slash for downtime must miss its penalty,

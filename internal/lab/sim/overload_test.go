@@ -63,6 +63,20 @@ func TestASuddenLoadOnOneCoreKeepsWaits(t *testing.T) { require.Empty(t, breachO
 
 func TestTheProbeOfARandomExamKeepsWaits(t *testing.T) { require.Empty(t, breachOfSeed(t, 30113)) }
 
+// Most seeds of this exam keep the bound, so later ones stand in if a change reorders the events of its own.
+func TestABurstAcrossACutKeepsWaits(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes several seconds")
+	}
+	t.Parallel()
+	x, broken := DrawExam(11262), ""
+	require.NoError(t, x.Settle())
+	for last := x.Seed + 40; x.Seed < last && broken == ""; x.Seed++ {
+		broken = x.sit(t, x.Schedule).waits(new(Verdict))
+	}
+	knownbug.Expect(t, "burst-across-a-cut-waits", func(t require.TestingT) { require.Empty(t, broken) })
+}
+
 // The load fits a block, but leaves too little of it to drain the queue of a faulty turn. Most seeds show that.
 func TestASuddenLoadBesideFaultyLeadersKeepsWaits(t *testing.T) {
 	x := DefaultExam()

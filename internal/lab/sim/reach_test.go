@@ -223,3 +223,24 @@ func TestStandbysGoOnWhenAllFirstHostsDieUnderALock(t *testing.T) {
 	s.grow(c, 3)
 	knownbug.Expect(t, "standbys-lack-voted-block", func(t require.TestingT) { require.Greater(t, reached, last) })
 }
+
+// The replaced host stays linked to the first standby, which cannot reach the second. One validator is down, so every vote is needed.
+// About a third of the moments show the bug.
+func TestAStandbyTakesOverInTimeThoughItCannotReachAnother(t *testing.T) {
+	t.Parallel()
+	var longest time.Duration
+	for moment := uint64(0); moment < 24 && longest < takeoverWithin; moment++ {
+		s := newStandbyScript(t, 1)
+		first, second, down := s.validators[0].nodes[0].remote, s.validators[1].nodes[0].remote, s.validators[3].nodes[0].remote
+		down.primary.kill()
+		down.standby.kill()
+		first.primary.kill()
+		standbys := []*node{first.standby, second.standby}
+		s.mesh.cuts.add(func(from, to *node) bool { return slices.Contains(standbys, from) && slices.Contains(standbys, to) })
+		s.grow(s.provider(), 4+moment%4)
+		s.pass(time.Duration(moment/4) * 170 * time.Millisecond)
+		second.primary.cutFromSigner()
+		longest = s.longestPause(s.provider(), 3)
+	}
+	knownbug.Expect(t, "unlinked-standbys-take-over-slowly", func(t require.TestingT) { require.Less(t, longest, takeoverWithin) })
+}
