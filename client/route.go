@@ -223,6 +223,8 @@ func (s *Sender) refused(f *flight, lane *lane, refusal *Refusal, now time.Time)
 		f.lapsed = refusal
 	}
 	mayPass := refusal.Code == api.RefusedPoolFull || refusal.Code == api.RefusedHalted
+	// The others may only be late, and have room.
+	isOnlyFull := refusal.Code == api.RefusedPoolFull && len(s.lanes) > 1 && (f.refuser == nil || f.refuser == lane)
 	switch {
 	case isOverdue(f.tx.ID, now):
 		// It may have been saved long ago. The next review settles that.
@@ -243,7 +245,7 @@ func (s *Sender) refused(f *flight, lane *lane, refusal *Refusal, now time.Time)
 	case f.refuser == nil && s.hasOtherThan(lane):
 		f.refuser = lane
 		s.wait(f, now)
-	case f.lapsed != nil || refusal.Code == api.RefusedTooLate || mayPass && s.options.Persist || f.refuser == lane && s.hasOtherThan(lane):
+	case f.lapsed != nil || refusal.Code == api.RefusedTooLate || isOnlyFull || mayPass && s.options.Persist || f.refuser == lane && s.hasOtherThan(lane):
 		f.refuser = lane
 		s.pause(f, lane, now)
 	default:

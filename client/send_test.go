@@ -124,6 +124,24 @@ func TestRefusalIsNotFinalWhileASilentNodeMayHoldTheTransaction(t *testing.T) {
 	require.ErrorContains(t, err, "because of pool_full")
 }
 
+func TestOneFullPoolDoesNotEndASendWhileTheOtherNodeIsLate(t *testing.T) {
+	w := runningWorld(t)
+	quill := w.connect(w.profile(), client.Options{Patience: time.Minute}).Open("quill", 1, 1)
+	quill.Prefer(0)
+	w.bad.Behave(refusing(engine.RefusedPoolFull))
+	w.good.Freeze()
+	var refusals atomic.Int64
+	sender := quill.NewSender(client.SenderOptions{Refused: func(*client.Refusal) {
+		if refusals.Add(1) == 5 {
+			w.good.Thaw()
+		}
+	}})
+	defer sender.Close()
+	done := make(chan error, 1)
+	require.NoError(t, sender.Send(w.payment(quill, 7, 0), 0, func(_ *client.Receipt, err error) { done <- err }))
+	require.NoError(t, <-done)
+}
+
 func TestDroppedTransactionIsProvenExpired(t *testing.T) {
 	w := runningWorld(t)
 	quill := w.quill()
