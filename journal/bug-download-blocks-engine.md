@@ -9,4 +9,4 @@ The job may finish after blocks have overtaken the download, so the old state is
 
 **Test.** `TestALargeStateIsStoredBesideTheEngineHoweverLongTheDiskTakes`, in which each batch takes 28 s. The run on a busy disk was not repeated.
 
-**Cost.** None was measured.
+**Cost.** It [slowed downloads](bug-download-yields-to-blocks.md), until that was mended.

@@ -97,3 +97,38 @@ func TestALostBlockIsNamedWhileAValidatorIsDown(t *testing.T) {
 		return strings.Contains(problem, fmt.Sprint("waits for block ", lock.Height)) && strings.Contains(problem, "down (v3)")
 	}))
 }
+
+// A reader's cursor may already be past any place in the lost block.
+func TestTheBlockThatReplacesAnAbandonedOneHasNoTransaction(t *testing.T) {
+	for _, unawareLeads := range []bool{false, true} {
+		c := newCluster(t, 4)
+		lock := c.untilLocked()
+		// One validator was never locked, and so abandons nothing.
+		unaware := slices.IndexFunc(c.members, func(m *member) bool { return m.signer.Status().Lock.Height < lock.Height })
+		round := uint32(1)
+		for ; (c.leaderOf(round).index == unaware) != unawareLeads; round++ {
+			require.Less(t, round, uint32(8))
+		}
+		c.loses = func(_ letter, m *wire.Message) bool {
+			return m.Certificate != nil && m.Certificate.Statement == lock.Statement ||
+				m.Vote != nil && m.Vote.Vote.Kind != chain.KindSkip && m.Vote.Vote.Height == lock.Height && m.Vote.Vote.Round < round
+		}
+		c.restartAll(func() {
+			for _, m := range c.members {
+				if require.NoError(t, m.disk.Remove("voted")); m.index != unaware {
+					require.NoError(t, signer.Abandon(m.disk, lock.Height))
+				}
+			}
+		})
+		leader := c.leaderOf(round)
+		c.until(leader.CaughtUp)
+		for leader.Head().Height < lock.Height {
+			leader.take(c.payments(1)...)
+			c.pass(100 * time.Millisecond)
+			require.Less(t, leader.Status().Round, uint32(8))
+		}
+		c.reach(lock.Height + 1)
+		require.Zero(t, c.txsIn(lock.Height))
+		require.NotZero(t, c.txsIn(lock.Height+1))
+	}
+}

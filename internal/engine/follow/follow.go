@@ -163,7 +163,7 @@ func (f *Follower) Judge(h *height.Height) (judged bool, void error) {
 	}
 	switch h.Round.Block.State() {
 	case roundblock.Valid:
-		if f.completeOutline(h, block); f.putsOffFairTurns(h, block) || f.dragsTurnOut(h, block) || block.Header.TxCount > 0 && f.Seat.KeepsEnough(h) {
+		if f.completeOutline(h, block); f.putsOffFairTurns(h, block) || f.dragsTurnOut(h, block) || f.isTooFull(h, block) {
 			f.Voter.Refuse(h)
 		}
 		f.Voter.AddBlock(h, block)
@@ -190,4 +190,18 @@ func (f *Follower) putsOffFairTurns(h *height.Height, block *chain.Block) bool {
 	}
 	body, err := chain.DecodeBody(block.Body)
 	return err == nil && (len(body.Deliveries) == 0 || !body.Deliveries[0].MovesRules())
+}
+
+// isTooFull reports whether a block holds anything, where this validator backs only an empty one. That is so at an
+// abandoned height, since readers who had the lost block would pass over whatever took its place.
+func (f *Follower) isTooFull(h *height.Height, block *chain.Block) bool {
+	if block.Header.TxCount > 0 {
+		return h.Abandoned || f.Seat.KeepsEnough(h)
+	}
+	// A halted ledger has no valid block without a packet.
+	if !h.Abandoned || f.IsHalted(h.Parent) {
+		return false
+	}
+	body, err := chain.DecodeBody(block.Body)
+	return err == nil && len(body.Relayed()) > 0
 }

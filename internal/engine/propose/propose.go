@@ -85,7 +85,7 @@ func (p *Proposer) IsInTheFuture(head *ledger.Head) bool {
 }
 
 func (p *Proposer) makesOnlyEmptyBlocks(h *height.Height) bool {
-	return h.Failed >= seat.MostKeptBlocks || p.Seat.KeepsEnough(h)
+	return h.Abandoned || h.Failed >= seat.MostKeptBlocks || p.Seat.KeepsEnough(h)
 }
 
 func (p *Proposer) moment(h *height.Height, t ahead.Target, start time.Duration) lead.Moment {
