@@ -92,9 +92,13 @@ func (b *Block) FollowsStall() bool {
 func (b *Block) Settle(taken app.Intake, asOf chain.Time) {
 	x := b.execution
 	refund := func(t chain.Transfer, credited int64) error { return b.welcome(t, nil, credited) }
-	for found, isUsed := true, false; found && !x.arrivals.isFull(b.Rules, b.Ledger); {
+	for !x.arrivals.isFull(b.Rules, b.Ledger) {
+		found, isUsed := x.run.Settle(b.Context, taken, refund)
+		if !found {
+			break
+		}
 		// The exit's size bounds those that are only confirmed. If they took room too, a flood would keep all arrivals out.
-		if found, isUsed = x.run.Settle(b.Context, taken, refund); isUsed {
+		if isUsed {
 			x.arrivals.count++
 		}
 	}
