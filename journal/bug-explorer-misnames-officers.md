@@ -8,6 +8,6 @@
 
 **Fix.** The page says "Last approval by", and points to the account's activity for the others. Keys have a space between them.
 
-**Test.** "a shared account's keys stand apart, and a proposal's last officer is not called its signer", in `web/explorer/test/answers.test.ts`. It was written after the fix, and not run without it.
+**Test.** "a shared account's keys stand apart, and a proposal's last officer is not called its signer", in `web/explorer/test/answers.test.ts`. It was written after the fix, and fails on release 0.4.0 at its first check.
 
 **Cost.** None.
