@@ -244,6 +244,7 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [auditing-tries-at-a-proposal](auditing-tries-at-a-proposal.md) | The audit holds tries at a proposal to the rules |
 | [tests-and-the-order-of-leaders](tests-and-the-order-of-leaders.md) | Tests that passed only with one order of leaders |
 | [a-drawn-life](a-drawn-life.md) | Chaos draws a network's features and its operators' acts together |
+| [one-table-of-faulty-nodes](one-table-of-faulty-nodes.md) | Both clients meet the same faulty nodes, and must give the same verdicts |
 | [far-validators-lead-in-attendance](far-validators-lead-in-attendance.md) | Why a bound on attendance held only by luck, and what replaced it |
 | [stricter-bounds-restored](stricter-bounds-restored.md) | Bounds that had been eased, and which went back |
 | [review-of-the-judges-excuses](review-of-the-judges-excuses.md) | What the outside judge excuses, and why |
@@ -291,6 +292,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [api-metrics-held-by-four-calls](bug-api-metrics-held-by-four-calls.md), [free-undelegations-slow-everyone](bug-free-undelegations-slow-everyone.md), [handshake-flood-outruns-throttle](bug-handshake-flood-outruns-throttle.md),
   [padded-packets-fill-blocks](bug-padded-packets-fill-blocks.md)
 - **Backups, reboots and abandoned blocks:**
+  [cursor-skips-replaced-block](bug-cursor-skips-replaced-block.md),
   [lone-reboot-in-halt-never-resumes](bug-lone-reboot-in-halt-never-resumes.md),
   [abandoned-release-pays-and-returns](bug-abandoned-release-pays-and-returns.md), [copy-drops-backup-key](bug-copy-drops-backup-key.md), [forget-passes-while-reader-replays](bug-forget-passes-while-reader-replays.md),
   [old-home-without-reboot-forks](bug-old-home-without-reboot-forks.md), [restart-forgets-accepted](bug-restart-forgets-accepted.md), [signer-cannot-forget](bug-signer-cannot-forget.md),
@@ -302,6 +304,8 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [pre-upgrade-disk-signs-twice](bug-pre-upgrade-disk-signs-twice.md), [rebooted-close-below-saved-block](bug-rebooted-close-below-saved-block.md), [restored-host-lacks-first-state](bug-restored-host-lacks-first-state.md),
   [snapshot-after-moved-escapes-r10](bug-snapshot-after-moved-escapes-r10.md)
 - **Quick blocks, and slow links:**
+  [burst-across-a-cut-waits](bug-burst-across-a-cut-waits.md), [flood-and-cut-regressions](bug-flood-and-cut-regressions.md), [frozen-named-after-a-minute](bug-frozen-named-after-a-minute.md),
+  [stall-amid-stake-move-unreadable](bug-stall-amid-stake-move-unreadable.md), [starved-start-makes-no-block](bug-starved-start-makes-no-block.md),
   [backlog-passed-by-on-thin-links](bug-backlog-passed-by-on-thin-links.md), [newcomers-expire-accepted](bug-newcomers-expire-accepted.md),
   [blocks-closer-than-gap](bug-blocks-closer-than-gap.md), [cut-after-restart-skews-time](bug-cut-after-restart-skews-time.md), [cut-makes-many-talk](bug-cut-makes-many-talk.md),
   [early-vote-panics-after-set-shrinks](bug-early-vote-panics-after-set-shrinks.md), [far-follower-never-serves](bug-far-follower-never-serves.md), [far-validator-outrun-by-quick-blocks](bug-far-validator-outrun-by-quick-blocks.md),
@@ -321,6 +325,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [index-after-pruning-never-starts](bug-index-after-pruning-never-starts.md), [index-follower-damaged-first-state](bug-index-follower-damaged-first-state.md), [index-stuck-without-new-blocks](bug-index-stuck-without-new-blocks.md),
   [keep-blocks-cannot-clear-disk](bug-keep-blocks-cannot-clear-disk.md), [known-16-pruned-certificates-lost](bug-known-16-pruned-certificates-lost.md), [pruning-cannot-clear-full-disk](bug-pruning-cannot-clear-full-disk.md)
 - **Large states:**
+  [download-yields-to-blocks](bug-download-yields-to-blocks.md),
   [download-blocks-engine](bug-download-blocks-engine.md), [free-ledger-fills-disk](bug-free-ledger-fills-disk.md),
   [catch-up-fills-disk](bug-catch-up-fills-disk.md), [follower-evicts-download](bug-follower-evicts-download.md), [recent-ids-page-not-mended](bug-recent-ids-page-not-mended.md)
 
@@ -361,10 +366,14 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [old-program-keeps-refusal](bug-old-program-keeps-refusal.md), [pause-refused-by-full-ledger](bug-pause-refused-by-full-ledger.md), [pause-waits-behind-freezes](bug-pause-waits-behind-freezes.md),
   [unpause-stuck-behind-freezes](bug-unpause-stuck-behind-freezes.md), [upgraded-ledger-never-takes-issued](bug-upgraded-ledger-never-takes-issued.md)
 - **Proofs and settings:**
+  [far-node-takes-no-packet](bug-far-node-takes-no-packet.md), [minority-records-hide-absence](bug-minority-records-hide-absence.md), [old-votes-forgotten](bug-old-votes-forgotten.md),
+  [two-outlines-unpunished](bug-two-outlines-unpunished.md),
   [one-liar-drops-evidence](bug-one-liar-drops-evidence.md),
   [evidence-expires-early-after-halt](bug-evidence-expires-early-after-halt.md), [halt-without-provider-answers-nothing](bug-halt-without-provider-answers-nothing.md), [last-handover-hides-double-sign](bug-last-handover-hides-double-sign.md),
   [order-of-proofs-changes-slash](bug-order-of-proofs-changes-slash.md), [outage-retires-healthy-consumer](bug-outage-retires-healthy-consumer.md), [signed-withdrawal-leaves-vote](bug-signed-withdrawal-leaves-vote.md),
   [slower-blocks-eat-retire-slack](bug-slower-blocks-eat-retire-slack.md), [two-motions-stop-provider](bug-two-motions-stop-provider.md), [vote-on-periods-stops-provider](bug-vote-on-periods-stops-provider.md)
+- **Transfers after a stall or a forced loss:**
+  [flood-after-stall-starves-arrivals](bug-flood-after-stall-starves-arrivals.md), [older-reader-paid-twice](bug-older-reader-paid-twice.md), [second-abandon-loses-transfer](bug-second-abandon-loses-transfer.md)
 
 ### Bugs: the end of a ledger
 
@@ -457,7 +466,6 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [explorer-counts-all-updates-missing](bug-explorer-counts-all-updates-missing.md), [explorer-hides-unread-currencies](bug-explorer-hides-unread-currencies.md), [explorer-search-denies-pruned](bug-explorer-search-denies-pruned.md),
   [explorer-shows-memo-as-account](bug-explorer-shows-memo-as-account.md), [known-25-naming-the-down](bug-known-25-naming-the-down.md)
 - **Statements, batches and the TypeScript client:**
-  [lazy-table-refused-for-ever](bug-lazy-table-refused-for-ever.md),
   [future-search-since-pays-twice](bug-future-search-since-pays-twice.md), [since-needs-unrelated-predecessor](bug-since-needs-unrelated-predecessor.md), [slow-reader-gets-no-events](bug-slow-reader-gets-no-events.md),
   [two-homes-pay-batch-twice](bug-two-homes-pay-batch-twice.md),
   [balance-mixes-two-blocks](bug-balance-mixes-two-blocks.md), [batch-refused-after-takeover](bug-batch-refused-after-takeover.md), [batch-stalls-behind-nginx](bug-batch-stalls-behind-nginx.md),
@@ -481,6 +489,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [preview-passes-unsigned-payer](bug-preview-passes-unsigned-payer.md), [rekeyed-officer-cannot-approve](bug-rekeyed-officer-cannot-approve.md), [session-key-fails-quorums-payment](bug-session-key-fails-quorums-payment.md),
   [shared-issuer-can-never-open](bug-shared-issuer-can-never-open.md), [stripped-signature-fails-payment](bug-stripped-signature-fails-payment.md), [tried-proposal-is-stuck](bug-tried-proposal-is-stuck.md)
 - **The explorer's answers:**
+  [explorer-misnames-officers](bug-explorer-misnames-officers.md),
   [explorer-loses-displaced-ledger](bug-explorer-loses-displaced-ledger.md),
   [explorer-blind-behind-nginx](bug-explorer-blind-behind-nginx.md), [explorer-calls-retiring-retired](bug-explorer-calls-retiring-retired.md), [explorer-counts-credit-as-funds](bug-explorer-counts-credit-as-funds.md),
   [explorer-ignores-decimals](bug-explorer-ignores-decimals.md), [explorer-keys-hides-down-ledger](bug-explorer-keys-hides-down-ledger.md), [explorer-undone-shown-as-succeeded](bug-explorer-undone-shown-as-succeeded.md)
@@ -501,6 +510,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [fund-takes-applications-keyless-account](bug-fund-takes-applications-keyless-account.md), [old-program-verifies-wrong-answer](bug-old-program-verifies-wrong-answer.md), [pay-since-breaks-provider](bug-pay-since-breaks-provider.md),
   [twin-collections-unnoticed](bug-twin-collections-unnoticed.md)
 - **Modules and arguments:**
+  [lazy-table-refused-for-ever](bug-lazy-table-refused-for-ever.md),
   [module-named-guard-outgrows-limit](bug-module-named-guard-outgrows-limit.md),
   [costly-sender-shuts-out-others](bug-costly-sender-shuts-out-others.md), [module-standstill-says-not-frozen](bug-module-standstill-says-not-frozen.md), [old-module-stops-at-rules-6](bug-old-module-stops-at-rules-6.md),
   [borrowed-collection-shares-keys](bug-borrowed-collection-shares-keys.md), [custom-string-signs-two-ways](bug-custom-string-signs-two-ways.md), [damaged-module-stays-damaged](bug-damaged-module-stays-damaged.md),
@@ -567,6 +577,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [restart-passes-unconfinable-program](bug-restart-passes-unconfinable-program.md), [unconfinable-host-runs-module](bug-unconfinable-host-runs-module.md), [url-name-printed](bug-url-name-printed.md),
   [wrong-file-prints-private-key](bug-wrong-file-prints-private-key.md)
 - **Standbys and remote signers:**
+  [unlinked-standbys-take-over-slowly](bug-unlinked-standbys-take-over-slowly.md),
   [frozen-supervisor-keeps-node-linked](bug-frozen-supervisor-keeps-node-linked.md), [standbys-lack-voted-block](bug-standbys-lack-voted-block.md),
   [crashing-host-wait-never-doubles](bug-crashing-host-wait-never-doubles.md), [cut-off-hosts-keep-shift](bug-cut-off-hosts-keep-shift.md), [export-blocks-failover](bug-export-blocks-failover.md),
   [frozen-supervisor-hangs-commands](bug-frozen-supervisor-hangs-commands.md), [host-backup-from-before-signer](bug-host-backup-from-before-signer.md), [hung-disk-keeps-shift](bug-hung-disk-keeps-shift.md),
@@ -577,6 +588,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
 ### Bugs: the checks themselves
 
 - **The audit:**
+  [audit-counts-idle-votes](bug-audit-counts-idle-votes.md), [audit-misses-late-penalty](bug-audit-misses-late-penalty.md), [audit-misses-votes-on-terms](bug-audit-misses-votes-on-terms.md),
   [audit-waits-for-later-sweeps](bug-audit-waits-for-later-sweeps.md),
   [audit-cannot-use-archive-follower](bug-audit-cannot-use-archive-follower.md),
   [audit-accuses-excused-own-window](bug-audit-accuses-excused-own-window.md), [audit-accuses-lagging-entry](bug-audit-accuses-lagging-entry.md), [audit-accuses-reused-slot](bug-audit-accuses-reused-slot.md),
@@ -589,3 +601,5 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
 - **Tests that failed now and then:**
   [flaky-fuzz-deadline](bug-flaky-fuzz-deadline.md), [flaky-halted-search](bug-flaky-halted-search.md), [flaky-lease-and-pool](bug-flaky-lease-and-pool.md), [flaky-missing-report](bug-flaky-missing-report.md),
   [flaky-receipts](bug-flaky-receipts.md), [flaky-signing](bug-flaky-signing.md), [flaky-simulator-seeds](bug-flaky-simulator-seeds.md), [flaky-slow-flushes](bug-flaky-slow-flushes.md), [flaky-succession](bug-flaky-succession.md)
+- **What had not been tested:**
+  [dead-parents-untested](bug-dead-parents-untested.md), [never-run-on-real-systems](bug-never-run-on-real-systems.md)
