@@ -12,4 +12,8 @@ The first form stored every such block at once. But with later blocks in its log
 
 **Cost.** Each start checks up to 512 certificates while such a file is there.
 
-**What is left.** If the sector held the only copy of a block after the newest snapshot, no rule can bring that back. Blocks are also lost with the only copy of a set that is new to them. A start still fails once eight files of one name are aside, until the operator deletes some.
+**What is left.** If the sector held the only copy of a block after the newest snapshot, no rule can bring that back. Blocks are also lost with the only copy of a set that is new to them.
+
+**The ninth file.** A start also failed once eight files of one name were aside. That cap is gone, and the files are read in the order of their numbers. Deleting the oldest was rejected, since it may hold the only copy of a block or a vote.
+The cost is one more file for each bad sector, which each start reads, until its segment is whole or the operator deletes it. So a dying disk can fill up.
+`TestAStoreOpensHoweverManyFilesItHasSetAside` failed with the cap. This part ran only on a model of a disk.

@@ -47,4 +47,4 @@ You may delete any such file once the ledger is making blocks and the node has c
 If no other node has the blocks, the ledger waits. A node without new blocks tries the bad sectors every 4 s, and restarts if the error has passed.
 If the error lasts on a ledger's only node, stop that node and put a whole copy of the file in place of the one that was set aside.
 
-A start fails if the disk cannot rename the file, or if eight files of that name are aside already.
+A start fails if the disk cannot rename the file. At first it also failed [once eight files of that name were aside](bug-bad-sector-hides-later-blocks.md).

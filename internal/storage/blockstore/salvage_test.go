@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk"
@@ -137,12 +136,15 @@ func TestBlocksAboveALostOneWaitUntilTheNodeCanRunThem(t *testing.T) {
 
 func TestAStoreOpensHoweverManyFilesItHasSetAside(t *testing.T) {
 	l, folder := signed(t, 10), memdisk.New()
-	for range 9 {
+	for range 12 {
 		l.appendTo(t, openSalvaging(t, folder), 1, 10)
 		folder.Wear(secondSegment, 0, sectorBytes)
 	}
-	knownbug.Expect(t, "bad-sector-hides-later-blocks", func(t require.TestingT) {
-		_, err := blockstore.Open(folder, blockstore.Options{SegmentBlocks: 8, Salvage: disk.NewSalvage(folder)})
-		require.NoError(t, err)
-	})
+	store := openSalvaging(t, folder)
+	l.appendTo(t, store, 1, 10)
+	require.Equal(t, heights(1, 10), l.held(t, store))
+	aside, err := disk.NewSalvage(folder).Files()
+	require.NoError(t, err)
+	require.Len(t, aside, 12, "each may hold the only copy of a block")
+	require.Equal(t, secondSegment+".unreadable-12", aside[11].Name, "the newest comes last")
 }

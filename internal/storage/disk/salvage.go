@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,8 +14,6 @@ import (
 const (
 	// asideMark stands between the name that a file had and a number.
 	asideMark = ".unreadable-"
-	// mostAside bounds the files of one name that are set aside. A disk that spoils more needs its operator.
-	mostAside = 8
 	// mostWatched bounds the pages of one file that Healed tries.
 	mostWatched = 8
 	pageBytes   = 4 << 10
@@ -44,7 +43,8 @@ func (s *Salvage) SetAside(name string, cause error) error {
 		return cause
 	}
 	names, err := s.fs.List()
-	for number := 1; err == nil && number <= mostAside; number++ {
+	// One of these numbers is free. No older file makes way, since each may hold the only copy of a block or a vote.
+	for number := 1; err == nil && number <= len(names)+1; number++ {
 		if aside := fmt.Sprint(name, asideMark, number); !slices.Contains(names, aside) {
 			return s.fs.Rename(name, aside)
 		}
@@ -77,7 +77,7 @@ type Aside struct {
 	salvage *Salvage
 }
 
-// Files returns those that are aside.
+// Files returns those that are aside, by name and then by number.
 func (s *Salvage) Files() (files []Aside, _ error) {
 	if s == nil {
 		return nil, nil
@@ -88,6 +88,9 @@ func (s *Salvage) Files() (files []Aside, _ error) {
 			files = append(files, Aside{was, name, s.fs, s})
 		}
 	}
+	slices.SortFunc(files, func(a, b Aside) int {
+		return cmp.Or(cmp.Compare(a.Was, b.Was), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
 	return files, err
 }
 
