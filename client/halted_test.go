@@ -59,3 +59,26 @@ func TestALedgerThatHaltsForWantOfTheProviderAnswersUntilItCouldHaveBeenRetired(
 	require.NoError(t, err, "nor can its name have passed")
 	require.NotZero(t, answer.Value)
 }
+
+func TestFromHalfAMaturityPeriodIntoAHaltAReadNeedsTheProvider(t *testing.T) {
+	t.Parallel()
+	settings := chain.DefaultSettings()
+	settings.TrustPeriod = 10 * chain.Minute
+	w := serveWorld(t, servertest.NewUnder(t, time.Hour, settings))
+	w.Edit(func(n *ledgertest.Network) {
+		n.Step()
+		n.Provider.Stopped = true
+	})
+	w.Step()
+	w.provider.Kill()
+	read := func() error {
+		quill := w.connect(w.profile(), client.Options{}).Open("quill", 1, 1)
+		_, err := client.Query(t.Context(), quill, app.Balance, app.BalanceRequest{Account: alice.Address()})
+		return err
+	}
+	// The halt is under an hour old.
+	w.skipped.Store(int64(settings.MaturityPeriod.Std()/2 - 2*time.Hour))
+	require.NoError(t, read())
+	w.skipped.Store(int64(settings.MaturityPeriod.Std() / 2))
+	require.ErrorContains(t, read(), "may have been undone")
+}
