@@ -51,4 +51,8 @@ Only dropping every guard at once helps, and those guards keep the pace of full 
 
 **Eased.** [Late leaders now drain the queue](draining-a-queue.md), which halves the p99. Six of twelve seeds still break the bound.
 
-**Tests.** `TestASuddenLoadBesideFaultyLeadersKeepsWaits` plays that network with up to twelve seeds, and is expected to fail. `TestASuddenLoadOnOneCoreKeepsWaits` and `TestFrozenLeadersInASuddenLoadKeepWaits` keep the two earlier cases.
+**Tests.** `TestASuddenLoadBesideFaultyLeadersKeepsWaits` plays that network with up to twelve seeds, and is expected to fail. `TestASuddenLoadOnOneCoreKeepsWaits` keeps an earlier case.
+
+**The case of frozen leaders has come back.** `TestFrozenLeadersInASuddenLoadKeepWaits` passed in release 0.4.0, and is now expected to fail. That was put down to a new order of leaders, which would only have changed the unlucky seeds.
+An independent reader (a model) then ran seeds 1 to 72 on both. None broke the bound in 0.4.0, and six do now: 7, 12, 39, 54, 60 and 61. Up to 7 of some 330 transactions are late, by up to 0.8 s over the bound of 2.8 s.
+So it is probably a regression. Its cause was not traced.
