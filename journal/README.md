@@ -510,6 +510,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [fund-takes-applications-keyless-account](bug-fund-takes-applications-keyless-account.md), [old-program-verifies-wrong-answer](bug-old-program-verifies-wrong-answer.md), [pay-since-breaks-provider](bug-pay-since-breaks-provider.md),
   [twin-collections-unnoticed](bug-twin-collections-unnoticed.md)
 - **Modules and arguments:**
+  [long-set-up-never-previews](bug-long-set-up-never-previews.md), [runaway-undoes-set-up](bug-runaway-undoes-set-up.md),
   [lazy-table-refused-for-ever](bug-lazy-table-refused-for-ever.md),
   [module-named-guard-outgrows-limit](bug-module-named-guard-outgrows-limit.md),
   [costly-sender-shuts-out-others](bug-costly-sender-shuts-out-others.md), [module-standstill-says-not-frozen](bug-module-standstill-says-not-frozen.md), [old-module-stops-at-rules-6](bug-old-module-stops-at-rules-6.md),
