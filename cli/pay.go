@@ -70,14 +70,16 @@ with that memo, as after the home was restored from a backup.`,
 // own, which needs nothing of the provider.
 func (s *sending) paymentIn(ctx context.Context, ledger, name string) (func(to chain.Address, amount uint64) chain.Operation, *chain.Asset, error) {
 	if name == "" || name == ledger {
-		return func(to chain.Address, amount uint64) chain.Operation {
-			return payments.Pay.With(payments.Payment{To: to, Amount: amount})
-		}, nil, nil
+		return payOwn, nil, nil
 	}
 	asset, err := s.p.asset(ctx, name)
 	return func(to chain.Address, amount uint64) chain.Operation {
 		return app.PayAsset.With(app.AssetPayment{To: to, Asset: asset, Amount: amount})
 	}, &asset, err
+}
+
+func payOwn(to chain.Address, amount uint64) chain.Operation {
+	return payments.Pay.With(payments.Payment{To: to, Amount: amount})
 }
 
 func (p *program) balanceCommand() *cobra.Command {

@@ -181,8 +181,7 @@ func (r *batchRun) readPayments() ([]payouts.Payment, error) {
 }
 
 func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
-	unpaid := r.batch.Unpaid()
-	if len(unpaid) == 0 {
+	if len(r.batch.Unpaid()) == 0 {
 		return nil
 	}
 	if err := r.batch.CheckOverlap(ctx, c, r.ledger); err != nil {
@@ -193,11 +192,16 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 	}); err != nil {
 		return err
 	}
+	// The search may have found that another home's transactions have paid the last rows.
+	unpaid := r.batch.Unpaid()
+	if len(unpaid) == 0 {
+		return nil
+	}
 	status, err := r.ledger.PricedStatus(ctx)
 	if err != nil {
 		return err
 	}
-	if err := r.p.checkBuiltIn(ctx, r.ledger, r.pay(chain.Address{}, 1)); err != nil {
+	if err := r.chooseOperation(ctx); err != nil {
 		return err
 	}
 	if err := payouts.CheckClock(status, time.Now().Add(r.draft.Lifetime)); err != nil {
@@ -234,6 +238,21 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 			r.p.Progress("%s of %s rows are paid.", console.Amount(uint64(report.Paid)), console.Amount(uint64(report.Rows)))
 		}
 	})
+}
+
+// chooseOperation goes by the asset, and not by how the flags spell it, since two homes must sign the same transaction for a row.
+// A ledger that has no `pay` leaves them only the other operation.
+func (r *batchRun) chooseOperation(ctx context.Context) error {
+	if r.order.Asset == r.order.Currency {
+		switch err := r.p.checkBuiltIn(ctx, r.ledger, payOwn(chain.Address{}, 1)); {
+		case err == nil:
+			r.pay = payOwn
+			return nil
+		case !errors.Is(err, errOtherForm):
+			return err
+		}
+	}
+	return r.p.checkBuiltIn(ctx, r.ledger, r.pay(chain.Address{}, 1))
 }
 
 // operationOfRows returns the ledger's own code for a row's operation, or else the built-in one. A builder's may refuse more.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -89,5 +90,23 @@ func TestOfRunsOfOneFileThatStartTogetherOnlyOneSends(t *testing.T) {
 		sent := slices.DeleteFunc(failures, func(failure string) bool { return strings.Contains(failure, "could pay some twice") })
 		require.Len(t, sent, 1)
 		require.Contains(t, sent[0], "was refused")
+	}
+}
+
+func TestABatchSignsOneOperationHoweverItsCurrencyIsSpelled(t *testing.T) {
+	t.Parallel()
+	for kind, application := range map[string]*app.Application{
+		payments.Pay.Kind(): payments.Application,
+		app.PayAsset.Kind(): marketOf(app.NewOperation("give", func(*app.Context, uint64) error { return nil }).FreeingFunds()),
+	} {
+		h := homeOn(t, application)
+		importAlice(t, h)
+		path := filepath.Join(t.TempDir(), "rows.csv")
+		require.NoError(t, os.WriteFile(path, []byte(bob.String()+",7\n"), 0o600))
+		var report batchReport
+		require.NoError(t, json.Unmarshal([]byte(mustRunOffline(t, h, "pay --json --from alice --ledger quill --asset 1 --batch "+path)), &report))
+		var shown struct{ Operations []operationText }
+		require.NoError(t, json.Unmarshal([]byte(mustRunOffline(t, h, "tx show --json --ledger quill "+report.Payments[0].ID.String())), &shown))
+		require.Equal(t, kind, shown.Operations[0].Kind)
 	}
 }

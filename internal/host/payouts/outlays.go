@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor/app"
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/client"
@@ -26,11 +27,13 @@ func purposeOf(memo string, asset chain.Asset, paid row) purpose {
 
 // An outlay is a payment that a ledger shows the sender to have made.
 type outlay struct {
+	// Purpose and ID are zero for a movement that no transaction made, which can only settle.
 	Purpose purpose
 	ID      chain.TxID
+	Salt    uint32
 	Ledger  chain.LedgerID
 	Height  uint64
-	// Books is set for a `pay` that moved no funds, and Settles for a movement by any other operation. Both are the
+	// Books is set for a `pay` that moved no funds, and Settles for a movement that is not itself a payment. Both are the
 	// purpose without its memo, since a later transaction settles with a memo of its own.
 	Books, Settles purpose
 }
@@ -55,13 +58,13 @@ func withoutSettlements(outlays []outlay) (rest []outlay) {
 // later. So it counts as what it asked for, and only other transactions count as what they moved.
 func outlaysIn(page client.EventPage, account chain.Address, currency chain.Asset) (outlays []outlay) {
 	counted, hasMoved := map[chain.TxID]bool{}, map[chain.TxID]bool{}
-	moves := slices.DeleteFunc(slices.Clone(page.Events), func(e client.Event) bool { return e.Deposit == nil || e.From != account || e.Cause == nil })
+	moves := slices.DeleteFunc(slices.Clone(page.Events), func(e client.Event) bool { return e.Deposit == nil || e.From != account })
 	for _, e := range moves {
 		hasMoved[e.Tx] = true
 	}
 	for _, tx := range page.Sent {
 		for _, asked := range rowsOf(tx) {
-			o := outlay{Purpose: purposeOf(tx.Memo, currency, asked), ID: tx.ID, Ledger: tx.Ledger, Height: page.Cursor.Height - 1}
+			o := outlay{Purpose: purposeOf(tx.Memo, currency, asked), ID: tx.ID, Salt: tx.Guard.Salt, Ledger: tx.Ledger, Height: page.Cursor.Height - 1}
 			if !hasMoved[tx.ID] {
 				o.Books = purposeOf("", currency, asked)
 			}
@@ -69,13 +72,25 @@ func outlaysIn(page client.EventPage, account chain.Address, currency chain.Asse
 		}
 	}
 	for _, e := range moves {
-		if d := e.Deposit; !counted[e.Tx] {
-			moved := row{d.To, d.Amount}
-			outlays = append(outlays, outlay{Purpose: purposeOf(d.Memo, d.Asset, moved), ID: e.Tx, Ledger: e.Ledger, Height: e.Height, Settles: purposeOf("", d.Asset, moved)})
+		if counted[e.Tx] {
+			continue
 		}
+		d := e.Deposit
+		moved := row{d.To, d.Amount}
+		o := outlay{ID: e.Tx, Ledger: e.Ledger, Height: e.Height}
+		if e.Cause != nil {
+			o.Purpose, o.Salt = purposeOf(d.Memo, d.Asset, moved), e.Cause.Guard.Salt
+		}
+		if e.Cause == nil || !slices.ContainsFunc(e.Cause.Operations, isDirectPayment) {
+			o.Settles = purposeOf("", d.Asset, moved)
+		}
+		outlays = append(outlays, o)
 	}
 	return outlays
 }
+
+// isDirectPayment reports whether an operation moves funds without the application, and so settles nothing that it has booked.
+func isDirectPayment(o chain.Operation) bool { return o.Kind == app.PayAsset.Kind() }
 
 // rowsOf returns a row for each operation of a transaction, if all of them are `pay`.
 func rowsOf(tx *chain.Tx) (rows []row) {

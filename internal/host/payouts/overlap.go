@@ -173,12 +173,13 @@ func (b *Batch) readSent(ctx context.Context, path string, isSource bool) (undon
 	if err != nil {
 		return nil, err
 	}
-	sent, damage := map[int]sentTx{}, other.damage
+	sent, newest, damage := map[int]sentTx{}, map[int]*chain.Tx{}, other.damage
 	for _, n := range other.notes {
 		switch n.Status {
 		case api.StatusSucceeded:
-			if payment, noted := sent[n.Payment]; noted {
-				sent[n.Payment] = sentTx{Tx: payment.Tx, height: n.Height}
+			// The row's own transaction may have failed, and another home's have paid it.
+			if tx, noted := newest[n.Payment]; noted {
+				sent[n.Payment] = sentTx{Tx: tx, height: n.Height}
 			}
 		case api.StatusUnknown:
 			tx, err := chain.ParseTx(b.order.Network, n.Signed)
@@ -186,7 +187,7 @@ func (b *Batch) readSent(ctx context.Context, path string, isSource bool) (undon
 			if err == nil && (tx.ID != n.ID || tx.Sender != b.order.From || tx.Memo != b.order.Memo) {
 				return nil, nil
 			}
-			sent[n.Payment], damage = sentTx{Tx: tx}, errors.Join(damage, err)
+			sent[n.Payment], newest[n.Payment], damage = sentTx{Tx: tx}, tx, errors.Join(damage, err)
 		default:
 			if payment, noted := sent[n.Payment]; noted && n.IsUndone {
 				undone = append(undone, sentTx{payment.Tx, payment.height, true})

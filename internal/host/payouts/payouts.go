@@ -45,8 +45,8 @@ type Payment struct {
 	open *chain.Tx
 	// ledger is the one that its newest transaction was for.
 	ledger chain.LedgerID
-	// salt is that of its newest transaction.
-	salt uint32
+	// newest is the last transaction that this home has signed for it.
+	newest *chain.Tx
 }
 
 // An Outcome is what became of a payment's newest transaction.
@@ -208,6 +208,9 @@ func (b *Batch) Settle(ctx context.Context, c *client.Client, ledger *client.Led
 	if err := b.settleTakeovers(ctx, c, ledger.Domain().Ledger); err != nil {
 		return errors.Join(err, b.checkKept(ctx, ledger))
 	}
+	if err := b.reopenVoid(ctx, ledger); err != nil {
+		return errors.Join(err, b.checkKept(ctx, ledger))
+	}
 	open := stillOpen(b.Payments)
 	err := b.sendPastRefusals(ctx, ledger, open)
 	if err := b.checkKept(ctx, ledger); err != nil {
@@ -241,6 +244,8 @@ func (b *Batch) payDue(ctx context.Context, ledger *client.Ledger, sign func(*Pa
 			if err := b.enterWindow(ctx, try > 0); err != nil {
 				return err
 			}
+			// The search may have found that another home's transactions have paid some.
+			group = slices.DeleteFunc(group, (*Payment).IsPaid)
 			if err := b.prepare(group, sign); err != nil {
 				return err
 			}
@@ -279,7 +284,7 @@ func (b *Batch) prepare(group []*Payment, sign func(*Payment) (*chain.Tx, error)
 			return err
 		}
 		b.signed[tx.ID] = true
-		p.open, p.ledger, p.salt, p.Outcome = tx, tx.Ledger, tx.Guard.Salt, Outcome{Status: api.StatusUnknown, ID: tx.ID}
+		p.open, p.newest, p.ledger, p.Outcome = tx, tx, tx.Ledger, Outcome{Status: api.StatusUnknown, ID: tx.ID}
 	}
 	if err := b.record.note(stillOpen(group)); err != nil {
 		return err

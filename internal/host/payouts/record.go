@@ -165,7 +165,7 @@ func (n *note) apply(network chain.Hash, payments []Payment) (err error) {
 	p := &payments[n.Payment]
 	if p.Outcome, p.open = n.Outcome, nil; n.Status == api.StatusUnknown {
 		if p.open, err = chain.ParseTx(network, n.Signed); err == nil {
-			p.ledger, p.salt = p.open.Ledger, p.open.Guard.Salt
+			p.ledger, p.newest = p.open.Ledger, p.open
 		}
 	}
 	return err

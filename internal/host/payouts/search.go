@@ -72,11 +72,45 @@ func (b *Batch) searchOn(ctx context.Context) error {
 // quietAfter is the time from a payment's expiry within which a live run has had its next one saved, or has used up its tries.
 const quietAfter = mostTries * window
 
+// adoptNamesakes records a row as paid if another home's transaction has made it, with the salt and the expiry of this
+// home's own. That is this very row, and not only one like it, since the salt stands for the batch and the row's place.
+func (b *Batch) adoptNamesakes() error {
+	type attempt struct {
+		purpose purpose
+		ledger  chain.LedgerID
+		expiry  chain.Time
+		salt    uint32
+	}
+	lost := map[attempt]*Payment{}
+	for _, p := range b.due() {
+		if p.newest != nil {
+			lost[attempt{b.purposeOf(p), p.ledger, p.newest.Guard.Expiry, p.newest.Guard.Salt}] = p
+		}
+	}
+	var adopted []*Payment
+	for _, o := range b.searched.Outlays {
+		if p := lost[attempt{o.Purpose, o.Ledger, o.ID.Expiry(), o.Salt}]; p != nil && o.ID != p.newest.ID {
+			p.Outcome, adopted = Outcome{Status: api.StatusSucceeded, ID: o.ID, Height: o.Height}, append(adopted, p)
+		}
+	}
+	if len(adopted) == 0 {
+		return nil
+	}
+	return b.record.note(adopted)
+}
+
+func (b *Batch) purposeOf(p *Payment) purpose {
+	return purposeOf(b.order.Memo, b.order.Asset, row{p.To, p.Amount})
+}
+
 func (b *Batch) checkOutlays() error {
+	if err := b.adoptNamesakes(); err != nil {
+		return err
+	}
 	due, own := map[purpose][]*Payment{}, map[chain.TxID]bool{}
 	for _, p := range b.Payments {
 		if own[p.ID] = true; !p.MayBePaid() {
-			meant := purposeOf(b.order.Memo, b.order.Asset, row{p.To, p.Amount})
+			meant := b.purposeOf(p)
 			due[meant] = append(due[meant], p)
 		}
 	}

@@ -214,3 +214,34 @@ func TestAPayAndItsSettlementCountForOneRow(t *testing.T) {
 		}
 	}
 }
+
+func TestABookingHidesNoLaterPayment(t *testing.T) {
+	from := alice.Address()
+	sent := func(id byte, memo string, operation chain.Operation) *chain.Tx {
+		tx := &chain.Tx{ID: chain.TxID{id}, Sender: from}
+		tx.Memo, tx.Operations = memo, []chain.Operation{operation}
+		return tx
+	}
+	movedBy := func(tx *chain.Tx) client.EventPage {
+		e := client.Event{Event: chain.Event{From: from}, Deposit: &client.Deposit{Asset: 1, To: bob, Amount: 5}}
+		if tx != nil {
+			e.Tx, e.Cause, e.Deposit.Memo = tx.ID, tx, tx.Memo
+		}
+		return client.EventPage{Events: []client.Event{e}}
+	}
+	booked := client.EventPage{Sent: []*chain.Tx{sent(1, "January", payments.Pay.With(payments.Payment{To: bob, Amount: 5}))}}
+	for name, pages := range map[string][]client.EventPage{
+		"a direct payment":         {booked, movedBy(sent(2, "February", app.PayAsset.With(app.AssetPayment{To: bob, Asset: 1, Amount: 5})))},
+		"after a block settled it": {booked, movedBy(nil), movedBy(sent(2, "February", chain.Operation{Kind: "send"}))},
+	} {
+		var outlays []outlay
+		for _, page := range pages {
+			outlays = append(outlays, outlaysIn(page, from, 1)...)
+		}
+		var found []purpose
+		for _, o := range withoutSettlements(outlays) {
+			found = append(found, o.Purpose)
+		}
+		require.Equal(t, []purpose{purposeOf("January", 1, row{bob, 5}), purposeOf("February", 1, row{bob, 5})}, found, name)
+	}
+}

@@ -31,7 +31,7 @@ func (b *Batch) UseWindows() func(*Payment) chain.Guard {
 		guard := chain.Guard{Expiry: b.windowEnd(), Salt: first + uint32(p.place)}
 		// It has failed in this window, as every home learns before it goes on to the next salt.
 		if p.ID.Expiry() == guard.Expiry && p.ledger == b.searched.reader.ledger.Domain().Ledger {
-			guard.Salt = p.salt + saltsPerTry
+			guard.Salt = p.newest.Guard.Salt + saltsPerTry
 		}
 		return guard
 	}

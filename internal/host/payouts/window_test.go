@@ -1,6 +1,7 @@
 package payouts
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -123,6 +124,45 @@ func TestTwoHomesThatAllowDifferentFeesPayEachRowOnce(t *testing.T) {
 	require.EqualValues(t, ledgertest.Funds+1, held)
 }
 
+func TestHomesThatAllowDifferentFeesAndEachWinSomeRowsBothLearnThatAllArePaid(t *testing.T) {
+	n, quill := quillInAWindow(t)
+	order := toBob(n.Checkpoint().Network, 1, 2, 2)
+	one, signOne := searchedBatch(t, order, quill)
+	other, signOther := searchedBatch(t, order, quill)
+	require.NoError(t, one.prepare(one.due(), signOne))
+	require.NoError(t, other.prepare(other.due(), func(p *Payment) (*chain.Tx, error) {
+		tx, err := signOther(p)
+		require.NoError(t, err)
+		return client.Sign(quill.Domain(), alice, client.Draft{Operations: tx.Operations, MaxFee: 9, Expiry: tx.Guard.Expiry, Salt: &tx.Guard.Salt})
+	}))
+	winners := []*chain.Tx{one.Payments[0].open, other.Payments[1].open, one.Payments[2].open}
+	losers := []*chain.Tx{other.Payments[0].open, one.Payments[1].open, other.Payments[2].open}
+	n.Edit(func(n *ledgertest.Network) {
+		for _, block := range [][]*chain.Tx{winners, losers, nil} {
+			for _, tx := range block {
+				n.Consumer("quill").Pool(tx)
+			}
+			n.Step()
+		}
+		require.EqualValues(t, ledgertest.Funds+5, n.Consumer("quill").Balance("bob"))
+	})
+	for _, b := range []*Batch{one, other} {
+		require.NoError(t, b.send(t.Context(), quill, stillOpen(b.Payments), isUnsaved))
+		require.True(t, slices.ContainsFunc(b.Payments, (*Payment).isForestalled))
+		require.NoError(t, b.searchOn(t.Context()))
+		kept, err := peekRecord(b.path())
+		require.NoError(t, err)
+		rows, _ := replay(order.Network, kept.notes)
+		for i, winner := range winners {
+			require.True(t, rows[i].IsPaid())
+			require.Equal(t, winner.ID, rows[i].ID)
+		}
+		sent, err := b.readSent(t.Context(), b.path(), true)
+		require.NoError(t, err)
+		require.Len(t, sent, 3, "another batch of this home sees them too")
+	}
+}
+
 func TestAHomeThatAllowsAnotherFeeLearnsThatTheRowIsPaid(t *testing.T) {
 	n := servertest.New(t, time.Minute)
 	n.Run()
@@ -131,11 +171,16 @@ func TestAHomeThatAllowsAnotherFeeLearnsThatTheRowIsPaid(t *testing.T) {
 	one, signOne := searchedBatch(t, order, quill)
 	other, signOther := searchedBatch(t, order, quill)
 	require.NoError(t, one.Pay(t.Context(), quill, signOne, func() {}))
-	require.ErrorIs(t, other.Pay(t.Context(), quill, func(p *Payment) (*chain.Tx, error) {
+	err := other.Pay(t.Context(), quill, func(p *Payment) (*chain.Tx, error) {
 		tx, err := signOther(p)
 		require.NoError(t, err)
 		return client.Sign(quill.Domain(), alice, client.Draft{Operations: tx.Operations, MaxFee: 9, Expiry: tx.Guard.Expiry, Salt: &tx.Guard.Salt})
-	}, func() {}), ErrOverlap)
+	}, func() {})
+	if own := other.Payments[0].newest; own != nil && own.Guard == one.Payments[0].newest.Guard {
+		require.NoError(t, err)
+	} else {
+		require.ErrorIs(t, err, ErrOverlap, "a window has ended meanwhile")
+	}
 	require.Equal(t, one.Payments[0].ID, other.Payments[0].ID)
 	held, err := client.Query(t.Context(), quill, app.Balance, app.BalanceRequest{Account: bob})
 	require.NoError(t, err)

@@ -1,0 +1,74 @@
+package payouts
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harbor/api"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/crosschain/provider"
+)
+
+// reopenVoid takes back each noted receipt that its block no longer holds, since validators may have abandoned that block
+// and made another. The row's transaction is then open again, for a later block may still hold it.
+func (b *Batch) reopenVoid(ctx context.Context, ledger *client.Ledger) error {
+	id, byHeight := ledger.Domain().Ledger, map[uint64][]*Payment{}
+	for _, p := range b.Payments {
+		if p.Height > 0 && p.ledger == id {
+			byHeight[p.Height] = append(byHeight[p.Height], p)
+		}
+	}
+	var void []*Payment
+	for height, noted := range byHeight {
+		saved, err := savedAt(ctx, ledger, height)
+		if errors.Is(err, client.ErrPruned) {
+			// Nothing but the note is left.
+			continue
+		} else if err != nil {
+			// A retired ledger's nodes may be gone for good, and then its last block decides.
+			if lineage, unknown := ledger.Lineage(ctx); unknown == nil && lineage.State == provider.StateRetired {
+				break
+			}
+			b.unchecked = append(b.unchecked, id)
+			return fmt.Errorf("%v does not show whether block %d still holds this batch's payments: %w", ledger, height, err)
+		}
+		void = append(void, slices.DeleteFunc(noted, func(p *Payment) bool { return saved[p.ID] })...)
+	}
+	if len(void) == 0 {
+		return nil
+	}
+	for _, p := range void {
+		p.open, p.Outcome = p.newest, Outcome{Status: api.StatusUnknown, ID: p.newest.ID}
+	}
+	if err := b.record.note(void); err != nil {
+		return err
+	}
+	return b.markSent()
+}
+
+// savedAt returns the ids of a block's transactions.
+func savedAt(ctx context.Context, ledger *client.Ledger, height uint64) (map[chain.TxID]bool, error) {
+	// After an empty page, the next call asks another node.
+	for range len(ledger.Nodes()) + 1 {
+		blocks, err := ledger.Blocks(ctx, client.BlockRange{From: height, Count: 1, Results: true})
+		if err != nil {
+			return nil, err
+		}
+		if len(blocks) == 0 {
+			continue
+		}
+		saved := map[chain.TxID]bool{}
+		for i := range blocks[0].Results {
+			result, err := blocks[0].Result(i)
+			if err != nil {
+				return nil, err
+			}
+			saved[result.Tx] = true
+		}
+		return saved, nil
+	}
+	return nil, errors.New("no node has that block")
+}
