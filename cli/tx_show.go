@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/api"
+	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/host/console"
@@ -135,6 +136,9 @@ func (r *txReport) describe(w io.Writer, book addressBook) {
 	}
 	if r.Failure != "" {
 		console.Row(w, "Failure", r.Failure)
+	}
+	if r.Failure == app.FailureCode(app.ErrAlreadyDone) {
+		console.Row(w, "Next step", "none, since "+failureAdvice[app.ErrAlreadyDone])
 	}
 	console.Row(w, "Block", fmt.Sprintf("%d of %s, at %v", r.Height, r.Ledger, r.Receipt.Time))
 	console.Row(w, "Sender", book.name(r.Sender))

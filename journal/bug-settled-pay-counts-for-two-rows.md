@@ -6,7 +6,7 @@ An independent tester (a model) found it.
 
 **Cause.** The search counted the `pay` as what it asked for, and the `settle` again as what it moved.
 
-**Fix.** A `pay` that moves none of the sender's funds absorbs one later movement of the same amount to the same account, whatever its memo and whoever sends it.
+**Fix.** A `pay` that moves none of the sender's funds absorbs one later movement of the same amount to the same account, whatever its memo and whoever sends it, [unless that is a direct payment](bug-booked-pay-hides-later-payment.md).
 
 **Not chosen.** Counting only the account's own transactions would still count twice if the payer sends `settle`.
 

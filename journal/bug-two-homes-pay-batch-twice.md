@@ -22,7 +22,7 @@ Such an id can be foreseen, so its receipt no longer serves the client as proof 
 | A lasting mark in the ledger's state | Exact, but it needs new rules, and state that somebody pays for and deletes |
 
 **Another fee or payer.** Two runs did not sign the same bytes if they had another `--max-fee` or `--payer`, or if prices changed between their starts. From version 6 of the rules, a transaction that succeeds and expires at a whole minute
-saves a second id, of its body without those. A later one with that id fails as `already_done`. Its run then searches, and shows the row as paid. An `--expires-in` of over a minute now uses the windows too.
+saves a second id, of its body without those. A later one with that id fails as `already_done`. Its run then searches, [records the row as paid](bug-both-homes-refused.md), and goes on. An `--expires-in` of over a minute now uses the windows too.
 The second id lies among the recent ones, so it needs no new state and no deletion. A failure saves none, or a session could use that to stop its owner's batch.
 
 **Still open.** Only saved payments are seen if one run has an `--expires-in` under a minute, another file, or release 0.4.0, or if the ledger is on earlier rules and the options differ. So too for a row that has failed in this minute for one of two homes whose options differ.

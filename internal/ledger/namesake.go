@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"slices"
+
+	"harbor/app"
 	"harbor/chain"
 	"harbor/codec"
 )
@@ -18,6 +21,20 @@ func namesakeID(network chain.Hash, rules uint32, tx *chain.Tx) (_ chain.TxID, h
 	// No transaction has this version, and so none has this id.
 	common.Version, common.Signer, common.MaxFee, common.Payer = 0, chain.AccountSigner(tx.Sender), 0, nil
 	return chain.TxIDOf(network, codec.Encode(&common), tx.Guard.Expiry), true
+}
+
+// hasSavedNamesake is for a caller that has a state but not its index of recent ids. It may read all of those ids.
+func hasSavedNamesake(state app.Reader, at app.Moment, tx *chain.Tx) bool {
+	id, hasAny := namesakeID(at.Network, at.Rules, tx)
+	if !hasAny || id.Expiry() < at.Time {
+		return false
+	}
+	for _, part := range savedByTime.From(app.NewUnmeteredView(state, namespace, at), savedKey{Time: rememberedSince(id.Expiry())}) {
+		if slices.Contains(part, savedTx{id, true}) {
+			return true
+		}
+	}
+	return false
 }
 
 func mayHaveNamesakes(rules uint32, expiry chain.Time) bool {

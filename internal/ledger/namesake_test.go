@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/app"
+	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
@@ -39,6 +40,15 @@ func TestOfTransactionsThatDifferOnlyInTheirFeeOneSucceeds(t *testing.T) {
 	p.saves("insufficient_funds", pay(500, dearer(0)))
 	require.Empty(t, p.failureOf(payTo(bob.Address(), 500)))
 	p.saves("", pay(500, dearer(1)))
+}
+
+func TestAPreviewKnowsThatANamesakeHasSucceeded(t *testing.T) {
+	p, _ := newTreasury(t, 2)
+	agreed := p.nextMinute()
+	for more, failure := range []string{"", "already_done"} {
+		tx := p.pay(bob, dave.Address(), 5, agreed, func(b *chain.TxBody) { b.MaxFee += uint64(more) })
+		require.Equal(t, failure, p.foretold(payments.Application, tx).Failure)
+	}
 }
 
 func TestEarlierRulesKnowNoNamesakes(t *testing.T) {

@@ -44,6 +44,15 @@ type Forecast struct {
 // Preview runs a transaction as the first of the next block, and changes nothing. It checks no signature, and takes it
 // that any predecessor has succeeded. An error is why no block could hold the transaction. rules need a Role only on the provider.
 func Preview(rules Rules, state app.Reader, s Setting, tx *chain.Tx) (*Forecast, error) {
+	var earlier error
+	if hasSavedNamesake(state, s.Moment, tx) {
+		earlier = app.ErrAlreadyDone
+	}
+	return preview(rules, state, s, tx, earlier)
+}
+
+// preview is Preview for a transaction that may have failed already.
+func preview(rules Rules, state app.Reader, s Setting, tx *chain.Tx, earlier error) (*Forecast, error) {
 	head := s.head()
 	x := &execution{Machine: &Machine{rules: rules, head: head}, head: head, rules: rules, room: s.Room}
 	store := newOverlay(state)
@@ -63,7 +72,7 @@ func Preview(rules Rules, state app.Reader, s Setting, tx *chain.Tx) (*Forecast,
 	}
 	// Under the first rules the fee goes to the leader, who is not known yet.
 	x.untouched, x.leader.Operator = *x.app, chain.FeePool
-	failure, refusal := x.perform(new(decoder).decode(rules.Application, head, tx, &x.watched), nil)
+	failure, refusal := x.perform(new(decoder).decode(rules.Application, head, tx, &x.watched), earlier)
 	if refusal != nil {
 		// A gate looks at the keys before the operations.
 		_, unauthorized := x.authority().judge(tx)

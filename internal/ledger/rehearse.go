@@ -35,7 +35,7 @@ func Rehearse(application *app.Application, state app.Reader, s Setting, tx *cha
 	for _, step := range steps {
 		step.Spends(app.NewUnmeteredView(state, app.Namespace, s.Moment))
 	}
-	_, _ = Preview(Rules{Application: application}, state, s, tx)
+	_, _ = preview(Rules{Application: application}, state, s, tx, nil)
 }
 
 func (g *Gate) application() *app.Application { return g.machine.rules.After(g.Head).Application }
