@@ -8,12 +8,12 @@
 
 **Fix.** A run first reads the results of each block for which it has a receipt. If a row's id is missing there, its transaction is open again. That is sent again, since a later block may hold it, and is replaced only once it is proven to have expired.
 If no node gives a block, the rows are shown as `unchecked`.
+A home's kept search had the same fault. It is now made again if its last block has another time than the one that was read.
 
 **Not chosen.** Noting each block's hash would need only headers, but the journals of 0.4.0 have none.
 
 **What is left, by reading.** The note still counts if the block has been pruned, if the ledger has been taken over, or if it is retired and no node gives the block.
-Another home that had searched the lost block keeps its payments in `outlays`. It refuses the file, and shows those rows as paid, until that folder is deleted.
 
-**Test.** `TestARowIsNotPaidByABlockThatWasReplaced`.
+**Test.** `TestARowIsNotPaidByABlockThatWasReplaced` and `TestAKeptSearchCountsOnlyWhileItsLastBlockStands`.
 
 **Cost.** Running a batch again reads the results of its blocks. Even a finished one needs a node of the ledger.

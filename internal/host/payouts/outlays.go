@@ -167,14 +167,24 @@ func (r outlayReader) readKept(ctx context.Context, path string, start stretch) 
 		known = stretch{append(known.Outlays, next.Outlays...), next.Ledger, next.Before, next.Time}
 	}
 	keep := func(s stretch) error { return journal.Append(codec.Encode(&s)) }
-	whole, err := r.readOn(ctx, known, keep)
-	if !errors.Is(err, client.ErrCursorUndone) {
-		return whole, err
+	if !r.endsInVoid(ctx, known) {
+		if whole, err := r.readOn(ctx, known, keep); !errors.Is(err, client.ErrCursorUndone) {
+			return whole, err
+		}
 	}
 	if err := journal.Reset(); err != nil {
 		return stretch{}, err
 	}
 	return r.readOn(ctx, start, keep)
+}
+
+// endsInVoid reports whether a stretch's last block is proven to have been abandoned. Its replacement has another time.
+func (r outlayReader) endsInVoid(ctx context.Context, s stretch) bool {
+	if s.Ledger != r.ledger.Domain().Ledger || s.Before <= 1 {
+		return false
+	}
+	last, err := r.ledger.Header(ctx, s.Before-1)
+	return err == nil && last.Header.Time != s.Time
 }
 
 // readOn returns the outlays that are known, and all that were saved after them and before the call.

@@ -1,13 +1,16 @@
 package payouts
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/api"
 	"harbor/chain"
+	"harbor/codec"
 	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/storage/disk"
 )
 
 func TestARowIsNotPaidByABlockThatWasReplaced(t *testing.T) {
@@ -31,4 +34,21 @@ func TestARowIsNotPaidByABlockThatWasReplaced(t *testing.T) {
 	require.Equal(t, []*Payment{lost}, b.due())
 	require.Equal(t, replaced, kept.Height)
 	require.Equal(t, replaced+1, savedLater.Height)
+}
+
+func TestAKeptSearchCountsOnlyWhileItsLastBlockStands(t *testing.T) {
+	n, quill := quillInAWindow(t)
+	b, _ := searchedBatch(t, toBob(n.Checkpoint().Network, 1), quill)
+	for earlier, counted := range []int{1, 0} {
+		kept, path := b.searched.stretch, t.TempDir()
+		kept.Outlays, kept.Time = []outlay{{Purpose: b.purposeOf(b.Payments[0])}}, kept.Time-chain.Time(earlier)
+		dir, err := disk.OpenDir(path)
+		require.NoError(t, err)
+		journal, _, err := disk.OpenJournal(dir, journalFile)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(journal.Append(codec.Encode(&kept)), journal.Close(), dir.Close()))
+		found, err := b.searched.reader.readKept(t.Context(), path, stretch{Ledger: 1})
+		require.NoError(t, err)
+		require.Len(t, found.Outlays, counted)
+	}
 }
