@@ -119,7 +119,7 @@ const ArrivalWork = 1_000
 // One that has come back stays all the same.
 func (r *Run) Receive(c *Context, t chain.Transfer, react func(growth int64) error) (sentBack bool) {
 	c.changePort(func(_ *Context, port *Port) { port.Received++ })
-	return r.take(c, t, react)
+	return !c.hasHad(&t) && r.take(c, t, react)
 }
 
 func (r *Run) take(c *Context, t chain.Transfer, react func(growth int64) error) (sentBack bool) {
@@ -137,7 +137,7 @@ func (r *Run) take(c *Context, t chain.Transfer, react func(growth int64) error)
 		_, _ = r.Try(r.meter.left, func() error { return react(0) })
 		return false
 	}
-	newestFrom.Set(c.bank(), t.Origin, t.Number)
+	c.noteHad(&t)
 	before := r.growth
 	_, err := r.Try(r.meter.left, func() error {
 		var err error

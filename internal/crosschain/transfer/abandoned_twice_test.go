@@ -78,3 +78,16 @@ func TestAReaderOnEarlierRulesIsPaidOnceIfTheBlockThatReleasedATransferIsAbandon
 	w.steps(10)
 	knownbug.Expect(t, "older-reader-paid-twice", func(t require.TestingT) { require.EqualValues(t, 500, paid()) })
 }
+
+func TestALaterTransferArrivesThoughItsOriginAndTheProviderBothAbandonedItsNamesake(t *testing.T) {
+	w := newWorld(t, chain.GuardedRules)
+	asset, abandon := w.quill.ID(), w.quill.Mark()
+	w.quill.Cut = true
+	w.send(w.quill, "alice", remit(w.tessel, asset, 500, ""))
+	w.abandonPassage(w.quill)
+	abandon()
+	w.steps(4)
+	w.send(w.quill, "alice", remit(w.tessel, asset, 7, ""))
+	w.steps(8)
+	require.EqualValues(t, 507, holds(w.tessel, "bob", asset))
+}

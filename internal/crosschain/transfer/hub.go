@@ -44,7 +44,7 @@ func IsNews(v *app.View, batch *Batch) bool {
 		return false
 	}
 	l, _ := links.Get(v, batch.Currency)
-	return min(batch.Received, l.Sent) > l.Confirmed || len(batch.Transfers) > 0 && !l.isBlocked(v.Rules)
+	return min(batch.Received, l.Sent) > l.Confirmed || len(batch.Transfers) > 0 && !l.isBlocked(v.Rules) && !isEarlyReturn(v, &batch.Transfers[0])
 }
 
 // Route takes a ledger's batch on the provider, and queues each transfer for its destination or its origin.
@@ -59,11 +59,12 @@ func Route(c *app.Context, batch *Batch) {
 	from := h.open(batch.Currency)
 	h.confirm(from, batch.Received)
 	for _, t := range batch.Transfers {
-		if from.isBlocked(c.Rules) {
+		if from.isBlocked(c.Rules) || isEarlyReturn(&c.View, &t) {
 			break
 		}
-		from.Received++
-		h.route(from, t, batch.Supply)
+		if from.Received++; !h.isVoidReturn(from, &t, batch) {
+			h.route(from, t, batch.Supply)
+		}
 	}
 	if c.Rules >= chain.GuardedRules && from.currency != chain.ProviderID && from.Received > from.stored.Received {
 		own, _ := datings.Get(c, from.currency)

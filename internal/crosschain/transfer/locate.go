@@ -50,7 +50,7 @@ func (s *Sightings) Locate() Location {
 		return Location{InFlight, FromOrigin, ""}
 	case s.Provider.Refusal != "":
 		return Location{InFlight, ToOrigin, s.Provider.Refusal}
-	case s.Origin.Received < s.Provider.Origin.Confirmed || s.Provider.Destination.Received < s.Destination.Confirmed:
+	case s.Origin.Sent < s.Number || s.Origin.Received < s.Provider.Origin.Confirmed || s.Provider.Destination.Received < s.Destination.Confirmed:
 		return Location{}
 	case s.Destination.Refusal != "":
 		return Location{InFlight, FromDestination, s.Destination.Refusal}

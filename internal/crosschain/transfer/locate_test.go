@@ -63,3 +63,9 @@ func TestTheEventsOfAReturnHaveItsMemoAndItsRefusal(t *testing.T) {
 	got, _ := chain.TransferAt(w.quill.Last().Events(), 1)
 	require.Equal(t, want, got)
 }
+
+func TestAnOriginsAnswerFromBeforeATransferSaysNothingOfIt(t *testing.T) {
+	// The provider and the destination have counted another with its number, from a block that was given up.
+	s := transfer.Sightings{Number: 1, Destination: app.Trace{Newest: 1}, Provider: transfer.Passage{Origin: transfer.Link{Received: 1}}}
+	require.Zero(t, s.Locate())
+}

@@ -55,3 +55,17 @@ test("an arrival is final only once the provider has read it, or its ledger has 
   assert.equal(await statusIf(false), "delivered");
   assert.equal(await statusIf(true, { height: 7 }), "delivered");
 });
+
+test("an origin's answer from before a transfer says nothing of it, though others have counted its number", async () => {
+  const counts = { sent: 0, confirmed: 0, received: 0 };
+  const ask: AskLedger = async <T>(_: number, name: string, request: object) => {
+    const answers: Record<string, object> = {
+      line: { ...request, state: "running" },
+      lineage: {},
+      passage: { origin: { ...counts, received: 1 }, destination: counts },
+      "harbor-transfer": { ...counts, newest: 1, forgotten: 0 },
+    };
+    return answers[name] as T;
+  };
+  assert.deepEqual(await locateTransfer(transfer, ask), { status: "unknown" });
+});

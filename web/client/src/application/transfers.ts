@@ -129,7 +129,8 @@ async function sight({ origin, number, destination }: Transfer, heir: number, as
   if (hub.origin.received < number || isNumberUsed) return { status: "in_flight", waiting_for: 0 };
   if (hub.refusal) return { status: "in_flight", waiting_for: heir, refusal: hub.refusal };
   // The provider hears of a delivery only later, so it cannot speak for a destination that is silent.
-  const lags = home.received < hub.origin.confirmed || hub.destination.received < (there?.confirmed ?? 0);
+  const homeLags = home.sent < number || home.received < hub.origin.confirmed;
+  const lags = homeLags || hub.destination.received < (there?.confirmed ?? 0);
   if (lags || !to || !there) return { status: "unknown" };
   if (there?.refusal) return { status: "in_flight", waiting_for: 0, refusal: there.refusal };
   const hasArrived = (there?.newest ?? 0) >= number;
