@@ -373,6 +373,8 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [order-of-proofs-changes-slash](bug-order-of-proofs-changes-slash.md), [outage-retires-healthy-consumer](bug-outage-retires-healthy-consumer.md), [signed-withdrawal-leaves-vote](bug-signed-withdrawal-leaves-vote.md),
   [slower-blocks-eat-retire-slack](bug-slower-blocks-eat-retire-slack.md), [two-motions-stop-provider](bug-two-motions-stop-provider.md), [vote-on-periods-stops-provider](bug-vote-on-periods-stops-provider.md)
 - **Transfers after a stall or a forced loss:**
+  [delivered-transfer-reads-returned](bug-delivered-transfer-reads-returned.md), [providers-number-used-twice](bug-providers-number-used-twice.md), [returned-transfer-reads-delivered](bug-returned-transfer-reads-delivered.md),
+  [routed-transfer-arrives-twice](bug-routed-transfer-arrives-twice.md),
   [flood-after-stall-starves-arrivals](bug-flood-after-stall-starves-arrivals.md), [older-reader-paid-twice](bug-older-reader-paid-twice.md), [second-abandon-loses-transfer](bug-second-abandon-loses-transfer.md)
 
 ### Bugs: the end of a ledger
@@ -466,6 +468,9 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [explorer-counts-all-updates-missing](bug-explorer-counts-all-updates-missing.md), [explorer-hides-unread-currencies](bug-explorer-hides-unread-currencies.md), [explorer-search-denies-pruned](bug-explorer-search-denies-pruned.md),
   [explorer-shows-memo-as-account](bug-explorer-shows-memo-as-account.md), [known-25-naming-the-down](bug-known-25-naming-the-down.md)
 - **Statements, batches and the TypeScript client:**
+  [booked-pay-hides-later-payment](bug-booked-pay-hides-later-payment.md), [both-homes-refused](bug-both-homes-refused.md), [preview-misses-already-done](bug-preview-misses-already-done.md),
+  [two-homes-asset-spelling-pays-twice](bug-two-homes-asset-spelling-pays-twice.md),
+  [batch-calls-void-row-paid](bug-batch-calls-void-row-paid.md),
   [future-search-since-pays-twice](bug-future-search-since-pays-twice.md), [since-needs-unrelated-predecessor](bug-since-needs-unrelated-predecessor.md), [slow-reader-gets-no-events](bug-slow-reader-gets-no-events.md),
   [two-homes-pay-batch-twice](bug-two-homes-pay-batch-twice.md),
   [balance-mixes-two-blocks](bug-balance-mixes-two-blocks.md), [batch-refused-after-takeover](bug-batch-refused-after-takeover.md), [batch-stalls-behind-nginx](bug-batch-stalls-behind-nginx.md),

@@ -18,4 +18,4 @@
 | A follower checks each block's parent | It does nothing for a stored cursor |
 
 **What is left, by reading.** An empty block can still have events of its own, such as a withdrawal that came due in the stall. A consumer whose lease has run out needs a packet, which may bring transfers. `--forget` does not know which heights it gives up, so their blocks may be full.
-So the manual has readers go back to the start of that height.
+So the manual has readers go back to the start of that height. The same tester showed that [a batch called the lost block's row paid](bug-batch-calls-void-row-paid.md).
