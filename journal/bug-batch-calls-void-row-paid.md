@@ -10,9 +10,11 @@
 If no node gives a block, the rows are shown as `unchecked`.
 A home's kept search had the same fault. It is now made again if its last block has another time than the one that was read.
 
+Our first version took a pruned block for one that no node gives, so an old batch failed for ever. The test for the open case below showed that.
+
 **Not chosen.** Noting each block's hash would need only headers, but the journals of 0.4.0 have none.
 
-**What is left, by reading.** The note still counts if the block has been pruned, if the ledger has been taken over, or if it is retired and no node gives the block.
+**What is still open.** The note still counts if the block has been pruned, as the expected failure `TestARowIsNotPaidByAReplacedBlockThatHasBeenPruned` shows. By reading it also does if the ledger has been taken over, or if it is retired and no node gives the block.
 
 **Test.** `TestARowIsNotPaidByABlockThatWasReplaced` and `TestAKeptSearchCountsOnlyWhileItsLastBlockStands`.
 

@@ -17,5 +17,5 @@
 | A hash in each cursor | It would also tell the reader that its 500 is void, which operators now announce. But it changes a stored format in both clients and the API, and mends no cursor or program that exists |
 | A follower checks each block's parent | It does nothing for a stored cursor |
 
-**What is left, by reading.** An empty block can still have events of its own, such as a withdrawal that came due in the stall. A consumer whose lease has run out needs a packet, which may bring transfers. `--forget` does not know which heights it gives up, so their blocks may be full.
+**What is still open.** A reader cannot tell a block from its replacement, as the expected failure `TestAReaderMissesNoDepositInABlockThatReplacesOneThatItHasRead` shows. By reading, a replacement can still hold a deposit in three ways. An empty block can still have events of its own, such as a withdrawal that came due in the stall. A consumer whose lease has run out needs a packet, which may bring transfers. `--forget` does not know which heights it gives up, so their blocks may be full.
 So the manual has readers go back to the start of that height. The same tester showed that [a batch called the lost block's row paid](bug-batch-calls-void-row-paid.md).

@@ -14,7 +14,7 @@ import (
 
 func TestARowThatOnlyTheNodesFindInvalidEndsNoRun(t *testing.T) {
 	n := servertest.New(t, 0)
-	c := connect(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")})
+	c := clientOf(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")})
 	n.Run()
 	quill, order := c.Open("quill", 1, 1), toBob(n.Checkpoint().Network, 1, 2)
 	b, err := Open(t.Context(), home.Home(t.TempDir()), order, nil)

@@ -16,7 +16,7 @@ import (
 	"harbor/internal/node/server/servertest"
 )
 
-func connect(t *testing.T, n *servertest.Network, ports map[string]*servertest.Port) *client.Client {
+func clientOf(t *testing.T, n *servertest.Network, ports map[string]*servertest.Port) *client.Client {
 	profile := client.Profile{Network: n.Checkpoint().Network, Checkpoint: n.Checkpoint(), Providers: []string{n.Serve("provider").URL}, URLs: map[string][]string{}}
 	for name, port := range ports {
 		profile.URLs[name] = []string{port.URL}
@@ -54,7 +54,7 @@ func checkLedger(t *testing.T, h home.Home, order Order, ledger *client.Ledger, 
 
 func TestARowThatOnlyTheLedgerKnowsToBePaidIsRefused(t *testing.T) {
 	n := servertest.New(t, time.Hour)
-	quill := connect(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
+	quill := clientOf(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
 	h, backup, order := home.Home(t.TempDir()), home.Home(t.TempDir()), toBob(n.Checkpoint().Network, 1, 2, 2)
 	payBob(n, 9)
 	_, err := checkLedger(t, h, order, quill, Search{})
@@ -87,7 +87,7 @@ func TestPrunedBlocksDoNotPassForBlocksWithoutPayments(t *testing.T) {
 	later := payBob(n, 9)
 	pruning := n.Serve("quill")
 	require.NoError(t, pruning.Blocks().Prune(550))
-	quill := connect(t, n, map[string]*servertest.Port{"quill": pruning}).Open("quill", 1, 1)
+	quill := clientOf(t, n, map[string]*servertest.Port{"quill": pruning}).Open("quill", 1, 1)
 	h, order := home.Home(t.TempDir()), toBob(n.Checkpoint().Network, 1)
 	_, err := checkLedger(t, h, order, quill, Search{Since: later})
 	require.NoError(t, err)
@@ -108,12 +108,12 @@ func TestASuccessorCountsOnlyThePaymentsThatItTookOver(t *testing.T) {
 		launchHeir = func() { retire(n, quill); n.LaunchAs(launch); n.Step() }
 	})
 	payBob(n, 2)
-	paid, _ := checkLedger(t, h, order, connect(t, n, ports).Open("quill", 1, 1), Search{})
+	paid, _ := checkLedger(t, h, order, clientOf(t, n, ports).Open("quill", 1, 1), Search{})
 	require.Equal(t, []int{1, 2}, paid)
 
 	n.Edit(func(*ledgertest.Network) { launchHeir() })
 	ports["heir"] = n.Serve("heir")
-	heir := connect(t, n, ports).Open("heir", 2, 2)
+	heir := clientOf(t, n, ports).Open("heir", 2, 2)
 	held, err := client.Query(t.Context(), heir, app.Balance, app.BalanceRequest{Account: bob})
 	require.NoError(t, err)
 	require.EqualValues(t, ledgertest.Funds+1, held.Value)
@@ -121,7 +121,7 @@ func TestASuccessorCountsOnlyThePaymentsThatItTookOver(t *testing.T) {
 	require.ErrorIs(t, err, ErrOverlap)
 	require.Equal(t, []int{1}, paid)
 
-	pinned, err := client.New(connect(t, n, ports).Profile(), client.Options{Patience: time.Minute, Node: ports["heir"].URL})
+	pinned, err := client.New(clientOf(t, n, ports).Profile(), client.Options{Patience: time.Minute, Node: ports["heir"].URL})
 	require.NoError(t, err)
 	t.Cleanup(pinned.Close)
 	heir, err = pinned.Ledger(t.Context(), "heir")
@@ -161,7 +161,7 @@ func TestAPayThatMovesNothingYetCountsForItsRow(t *testing.T) {
 	payBob(n, 1)
 	payBob(n, 2)
 	for search, port := range map[Search]*servertest.Port{{}: n.Serve("quill"), {TrustIndex: true}: n.ServeIndexed("quill", 4)} {
-		quill := connect(t, n, map[string]*servertest.Port{"quill": port}).Open("quill", 1, 1)
+		quill := clientOf(t, n, map[string]*servertest.Port{"quill": port}).Open("quill", 1, 1)
 		paid, err := checkLedger(t, home.Home(t.TempDir()), toBob(n.Checkpoint().Network, 1, 2), quill, search)
 		require.ErrorIs(t, err, ErrOverlap)
 		require.Equal(t, []int{1}, paid, "the other has failed")
@@ -170,7 +170,7 @@ func TestAPayThatMovesNothingYetCountsForItsRow(t *testing.T) {
 
 func TestASearchCannotBeginAfterTheNewestBlock(t *testing.T) {
 	n := servertest.New(t, time.Hour)
-	quill := connect(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
+	quill := clientOf(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
 	_, err := checkLedger(t, home.Home(t.TempDir()), toBob(n.Checkpoint().Network, 1), quill, Search{Since: payBob(n, 1).Add(chain.Day)})
 	require.ErrorContains(t, err, "after the newest block")
 }
@@ -199,7 +199,7 @@ func TestAPayAndItsSettlementCountForOneRow(t *testing.T) {
 			Start: chain.TimeOf(time.Now().Add(-time.Hour)), Consumers: []string{"quill"},
 			Application: &app.Application{Name: "orders", Version: 1, Operations: []app.AnyOperation{book, settle}},
 		})
-		quill := connect(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
+		quill := clientOf(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
 		h := home.Home(t.TempDir())
 		payBob(n, 5)
 		for _, rows := range [][]int{{1}, {1, 2}} {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	"harbor/api"
 	"harbor/chain"
 	"harbor/client"
@@ -24,7 +26,7 @@ func (b *Batch) reopenVoid(ctx context.Context, ledger *client.Ledger) error {
 	var void []*Payment
 	for height, noted := range byHeight {
 		saved, err := savedAt(ctx, ledger, height)
-		if errors.Is(err, client.ErrPruned) {
+		if connect.CodeOf(err) == connect.CodeOutOfRange {
 			// Nothing but the note is left.
 			continue
 		} else if err != nil {

@@ -3,13 +3,17 @@ package payouts
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/api"
 	"harbor/chain"
+	"harbor/client"
 	"harbor/codec"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server/servertest"
 	"harbor/internal/storage/disk"
 )
 
@@ -51,4 +55,39 @@ func TestAKeptSearchCountsOnlyWhileItsLastBlockStands(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, found.Outlays, counted)
 	}
+}
+
+func TestARowIsNotPaidByAReplacedBlockThatHasBeenPruned(t *testing.T) {
+	n, _ := quillInAWindow(t)
+	node := n.Serve("quill")
+	quill := clientOf(t, n, map[string]*servertest.Port{"quill": node}).Open("quill", 1, 1)
+	b, sign := searchedBatch(t, toBob(n.Checkpoint().Network, 1), quill)
+	require.NoError(t, b.prepare(b.due(), sign))
+	n.Edit(func(n *ledgertest.Network) { n.Run(10 * chain.Minute) })
+	require.NoError(t, node.Blocks().Prune(550))
+	row := b.Payments[0]
+	row.open, row.Status, row.Height = nil, api.StatusSucceeded, 3
+	require.NoError(t, b.Settle(t.Context(), nil, quill))
+	knownbug.Expect(t, "batch-calls-void-row-paid", func(t require.TestingT) { require.NotEqual(t, api.StatusSucceeded, row.Status) })
+}
+
+func TestAReaderMissesNoDepositInABlockThatReplacesOneThatItHasRead(t *testing.T) {
+	// Two networks with one genesis stand for the histories before and after the block was given up.
+	config := ledgertest.Config{Settings: chain.DefaultSettings(), Start: chain.TimeOf(time.Now().Add(-time.Hour)), Consumers: []string{"quill"}}
+	deposits := func(paid uint64, after client.Cursor) (amounts []uint64, last client.Cursor) {
+		n := servertest.NewOf(t, config)
+		payBob(n, paid)
+		quill := clientOf(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
+		for page, err := range quill.Events(t.Context(), client.EventFilter{Account: bob, After: after}) {
+			require.NoError(t, err)
+			for _, e := range page.Events {
+				amounts, last = append(amounts, e.Deposit.Amount), e.Cursor
+			}
+		}
+		return amounts, last
+	}
+	amounts, stored := deposits(500, client.Cursor{})
+	require.Equal(t, []uint64{500}, amounts)
+	amounts, _ = deposits(7000, stored)
+	knownbug.Expect(t, "cursor-skips-replaced-block", func(t require.TestingT) { require.Contains(t, amounts, uint64(7000)) })
 }

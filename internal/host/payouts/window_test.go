@@ -37,7 +37,7 @@ func quillInAWindow(t *testing.T) (*servertest.Network, *client.Ledger) {
 		Settings: chain.DefaultSettings(), Start: chain.TimeOf(time.Now().Add(-time.Hour).Truncate(time.Minute)), Consumers: []string{"quill"},
 	})
 	n.Edit(func(n *ledgertest.Network) { n.Step() })
-	return n, connect(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
+	return n, clientOf(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
 }
 
 func TestTwoHomesThatSeeNothingOfEachOtherSignTheSameTransactions(t *testing.T) {
@@ -89,7 +89,7 @@ func TestARowThatHasFailedGetsAnotherTransactionInTheSameWindow(t *testing.T) {
 func TestTwoHomesPayEachRowOnce(t *testing.T) {
 	n := servertest.New(t, time.Minute)
 	n.Run()
-	quill := connect(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
+	quill := clientOf(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
 	order := toBob(n.Checkpoint().Network, 1, 2, 2)
 	one, signOne := searchedBatch(t, order, quill)
 	other, signOther := searchedBatch(t, order, quill)
@@ -166,7 +166,7 @@ func TestHomesThatAllowDifferentFeesAndEachWinSomeRowsBothLearnThatAllArePaid(t 
 func TestAHomeThatAllowsAnotherFeeLearnsThatTheRowIsPaid(t *testing.T) {
 	n := servertest.New(t, time.Minute)
 	n.Run()
-	quill := connect(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
+	quill := clientOf(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
 	order := toBob(n.Checkpoint().Network, 1)
 	one, signOne := searchedBatch(t, order, quill)
 	other, signOther := searchedBatch(t, order, quill)
