@@ -27,6 +27,19 @@ Each cell is the p99 in ms, of 0.4.0 and then of the new code.
 Calm waits are unchanged. Through the freeze the median rose by 56 ms, and one run was 376 ms worse than any of 0.4.0's. Each run draws other keys and so other leaders, and three runs cannot tell that from a cost. It was not traced.
 Every run saved all 130,000 transactions, and passed the audit. The machine's processor time was 819 to 947 s for 0.4.0, and 841 to 860 s after.
 
+## After the fixes for thin links and batches
+
+The same runs were repeated with a36e107c. Since the last table, the path had gained a second id for some transactions, another ranking of senders in small parts, and less padding on a link that has been full.
+
+| Pair | First 9 s | Calm | Frozen | After the thaw | Longest gap after the thaw |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 1,223, **1,967** | 1,151, **1,223** | 1,311, 1,231 | 1,135, 1,151 | 1,345, 1,239 |
+| 2 | 1,151, 1,183 | 1,127, **1,175** | 1,255, **1,631** | 1,135, **1,247** | 1,270, **1,567** |
+| 3 | 1,151, 1,143 | 1,159, **1,175** | 1,335, 1,295 | 1,159, 1,151 | 1,292, 1,325 |
+
+The calm median rose by 24 ms, or 2%, and each run was above all three of 0.4.0's. So that is probably a cost, and it has not been traced. Through the freeze the median fell by 16 ms, but one run was again far worse.
+In that run the machine waited 88 s for its host's processors, against 3 to 40 s in the others. Every run saved all 130,000 transactions, and passed the audit.
+
 ## Not timed
 
 A quick ledger and the full 1,950 nodes were not timed. One fix has a known price: [a module's ledger has half the work](bug-slow-module-bans-slower-validator.md#the-cost).
