@@ -42,8 +42,8 @@ The lives ran two to four at once on four cores, while the step `abandon` was st
 
 CI plays the first of those lives. It took 81 to 111 s on two cores that other lives were using too, and up to 126 s beside eight busy loops.
 
+Twelve more fresh seeds ran on eab22175, with a module, and half of them from release 0.4.0. They found nothing.
+
 ## Not covered
 
 A command never runs during a fault, and the faults do not overlap the other steps, apart from a retirement. No life has a vote on a real ledger's end, a forced takeover, `--forget`, a lost block of the provider, pruning, or a native program.
-
-Twelve more fresh seeds ran on eab22175, with a module, and half of them from release 0.4.0. They found nothing.
