@@ -10,9 +10,17 @@
 
 **Test.** `TestStoringBesideTheEngineCostsADownloadNoMoreTurns` and `TestADownloadAsksOnWhileItsDiskIsAtWork`, each of which fails without its half. The script passed with the first half, and with both, in one run each on a very busy machine.
 
-**Cost.** None is known.
+**Cost.** The fix has none that is known.
 
-**What is left.** Beside those heavy blocks the download still fell to between 20 and 60 chunks a second. We did not trace why 0.4.0 keeps more. The blocks then do the work: left alone, a follower of either release was level after 33 s, side by side.
-Letting each chunk that proves sound put the blocks off a little was not tried.
+**What is left is by design.** Beside those heavy blocks the download still fell to between 20 and 60 chunks a second, where 0.4.0 kept its pace. That is because 0.4.0 ran no blocks at all.
+Followers of both releases took turns with the script's state and slow disk, and one validator of 0.4.0, on a busy machine:
+
+| Two runs each | MiB a second, first 10 s | Afterwards | Blocks run beside the download | Level after |
+| --- | --- | --- | --- | --- |
+| Release 0.4.0 | 17 and 20 | 19 and 23 | None | 40 and 34 s |
+| Today | 20 and 22 | 10 and 10 | Over 100, and then they overtook it | 28 and 34 s |
+
+By its code, 0.4.0 refilled all of a lone source's places with chunks before it asked for a block. Now blocks get their turn after 10 s, as was always meant, and the quicker way wins.
+Where blocks cannot win, sharing should make the rest of a download take about twice as long. That was not measured. Letting each sound chunk put the blocks off was not tried, since it would have gained nothing here.
 
 **A wrong guess.** Those equal 33 s first made us blame the machine's load, and not the code.

@@ -53,6 +53,32 @@ Only dropping every guard at once helps, and those guards keep the pace of full 
 
 **Tests.** `TestASuddenLoadBesideFaultyLeadersKeepsWaits` plays that network with up to twelve seeds, and is expected to fail. `TestASuddenLoadOnOneCoreKeepsWaits` keeps an earlier case.
 
-**The case of frozen leaders has come back.** `TestFrozenLeadersInASuddenLoadKeepWaits` passed in release 0.4.0, and is now expected to fail. That was put down to a new order of leaders, which would only have changed the unlucky seeds.
-An independent reader (a model) then ran seeds 1 to 72 on both. None broke the bound in 0.4.0, and six do now: 7, 12, 39, 54, 60 and 61. Up to 7 of some 330 transactions are late, by up to 0.8 s over the bound of 2.8 s.
-So it is probably a regression. Its cause was not traced.
+## The case of frozen leaders was never cured
+
+`TestFrozenLeadersInASuddenLoadKeepWaits` passed in release 0.4.0, and is now expected to fail. An independent reader (a model) ran seeds 1 to 72 on both. None broke the bound in 0.4.0, and six do now, so it looked like a regression.
+
+It is none. A seed changes when events happen, but [the order of leaders comes from the genesis](tests-and-the-order-of-leaders.md), so those runs compared one order with one other.
+A developer (a model) then gave 0.4.0 the number 6 for its rules and no other change, which gives it today's genesis. The 72 networks below differ by a few units of funds, and each has its own seed.
+
+| Runs that break the bound, of 72 | The test's network | 72 networks | Worst wait over the bound, on those |
+| --- | --- | --- | --- |
+| Release 0.4.0, on today's genesis | 6 | 10 | 1.4 s |
+| Today | 6 | 7 | 1.2 s |
+
+So 0.4.0 had a lucky order. One run in ten shows the bug, so a change that only reorders events may make the test's twelve seeds pass. That would prove no cure.
+
+**Trace of seed 7.** Two lost rounds leave a queue of about one block. The load is 15,500 tx/s, and the blocks after it hold 10,500 to 17,300, so it hardly drains. That queue is not served in order of age:
+
+1. While a full block is being decided, an entry node sends its newer transactions to the next leader, and they use up its share.
+2. What the block left out is sent only afterwards. It stands behind the newer ones at that leader, or waits for credit.
+3. Credit goes first to those who have lately had least, which is not the node with the longest queue.
+
+Six transactions so missed three blocks, while the same node's later ones were saved. The first two steps are in the trace. The third is read from the code, and fits a demand that got no credit.
+
+| Tried; runs that break the bound, of 72 | The test's network | 72 networks | Worst wait over the bound, on those |
+| --- | --- | --- | --- |
+| A leader gives half of a full block to what expires first, urgent or not | | 7 | 1.3 s |
+| What a block left out may go to the next leader without credit, up to one more share | | 9 | 1.6 s |
+| Both | 3 | 3 | 1.5 s |
+
+Both together pass the test's twelve seeds, but they cure nothing and the worst wait is longer, so neither was kept. Granting credit by the age of a node's queue was not tried: a demand carries no age, and a member could lie about it.
