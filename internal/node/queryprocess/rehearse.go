@@ -78,20 +78,24 @@ func (c *call) rehearse(application *app.Application, state app.Reader) error {
 }
 
 // watch runs in the child. Once a rehearsal has taken too long, it tells the node or ends the child.
-func (c *call) watch(n *node) (stop func()) {
-	done, stopped, began, before := make(chan struct{}), make(chan struct{}), time.Now(), processorTime()
+func (c *call) watch(n *node, used func() time.Duration) (stop func()) {
+	began, before, hasOverrun := time.Now(), used(), false
+	look := func() {
+		switch isSlow := used()-before >= rehearsalTime; {
+		case hasOverrun:
+		// A set-up that waits, or shares a busy processor, must overrun before the node would kill it.
+		case c.MayOverrun && (isSlow || time.Since(began) >= previewLimit-rehearsalTime):
+			hasOverrun = true
+			n.send(step{OverrunAt: allStacks()})
+		case isSlow:
+			fmt.Fprintf(os.Stderr, "the transaction does not end\n%s", allStacks())
+			os.Exit(1)
+		}
+	}
+	done, stopped := make(chan struct{}), make(chan struct{})
 	timer := time.AfterFunc(rehearsalTime, func() {
 		defer close(stopped)
-		for {
-			isSlow := processorTime()-before >= rehearsalTime
-			// A set-up that waits, or shares a busy processor, must overrun before the node would kill it.
-			if c.MayOverrun && (isSlow || time.Since(began) >= previewLimit-rehearsalTime) {
-				n.send(step{OverrunAt: allStacks()})
-				return
-			} else if isSlow {
-				fmt.Fprintf(os.Stderr, "the transaction does not end\n%s", allStacks())
-				os.Exit(1)
-			}
+		for look(); !hasOverrun; look() {
 			select {
 			case <-done:
 				return
@@ -104,6 +108,8 @@ func (c *call) watch(n *node) (stop func()) {
 		if close(done); !timer.Stop() {
 			<-stopped
 		}
+		// Several threads use up the time before the timer fires, and a timer may be late.
+		look()
 	}
 }
 

@@ -1,8 +1,11 @@
 package queryprocess
 
 import (
+	"bytes"
+	"encoding/gob"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -90,6 +93,18 @@ func TestAHandlerMaySetItselfUpOnFirstUseButNotBeSlowEachTime(t *testing.T) {
 			require.ErrorIs(t, rehearsal(t, f.Pool, setUp)(), want)
 		})
 	}
+}
+
+func TestARehearsalThatEndsBeforeItsWatcherLooksIsJudgedAllTheSame(t *testing.T) {
+	var steps bytes.Buffer
+	var used atomic.Int64
+	stop := (&call{MayOverrun: true}).watch(&node{to: gob.NewEncoder(&steps)}, func() time.Duration { return time.Duration(used.Load()) })
+	used.Store(int64(rehearsalTime))
+	stop()
+	var s step
+	require.NoError(t, gob.NewDecoder(&steps).Decode(&s))
+	require.NotEmpty(t, s.OverrunAt)
+	require.Zero(t, steps.Len())
 }
 
 func TestASetUpThatOutlastsItsSendersWaitServesLaterTries(t *testing.T) {

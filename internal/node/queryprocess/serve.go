@@ -101,7 +101,7 @@ func allStacks() string {
 
 func (c *call) run(n *node) outcome {
 	if c.Task == rehearse {
-		defer c.watch(n)()
+		defer c.watch(n, processorTime)()
 	}
 	// The node is the same program, so both names are known.
 	application := apart[slices.IndexFunc(apart, func(a *app.Application) bool { return a.Name == c.Application })]
