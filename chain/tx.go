@@ -55,6 +55,10 @@ type Guard struct {
 	Salt uint32 `json:"salt"`
 }
 
+// SaltsPerTry is what a signer adds to a salt, to repeat a failed transaction whose expiry is a whole minute. From version 6
+// of the rules only one such try succeeds.
+const SaltsPerTry = 1 << 28
+
 // An Operation is one step of a transaction. The ledger's application gives Body its meaning.
 type Operation struct {
 	Kind string `json:"kind" max:"32"`

@@ -217,9 +217,9 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	checked := r.operationOfRows(ctx)
-	var guardOf func(*payouts.Payment) chain.Guard
-	if r.draft.Lifetime >= client.DefaultLifetime {
-		guardOf = r.batch.UseWindows()
+	guardOf := r.batch.UseWindows(r.draft.Lifetime)
+	if r.draft.Lifetime < client.DefaultLifetime {
+		r.p.Progress("A batch's transactions expire at a whole minute, so with this --expires-in they are signed only in the last %v of each.", r.draft.Lifetime)
 	}
 	return r.batch.Pay(ctx, r.ledger, func(payment *payouts.Payment) (*chain.Tx, error) {
 		pay := r.pay(payment.To, payment.Amount)
@@ -227,11 +227,8 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 			r.p.Progress("Row %d is not sent: %v.", payment.Row, err)
 			return nil, payouts.ErrInvalidRow
 		}
-		r.draft.Operations = []chain.Operation{pay}
-		if guardOf != nil {
-			guard := guardOf(payment)
-			r.draft.Expiry, r.draft.Salt = guard.Expiry, &guard.Salt
-		}
+		guard := guardOf(payment)
+		r.draft.Operations, r.draft.Expiry, r.draft.Salt = []chain.Operation{pay}, guard.Expiry, &guard.Salt
 		return client.SignWith(ctx, r.ledger.Domain(), r.key.keys[0], r.draft)
 	}, func() {
 		if report := r.report(0); report.Paid < report.Rows {

@@ -21,6 +21,10 @@ import (
 
 const markerPrefix = "unfinished-"
 
+func markerOf(h home.Home, path string) string {
+	return h.Path("batches", fmt.Sprintf("%s%x", markerPrefix, sha256.Sum256([]byte(path))))
+}
+
 // markUnfinished notes which batch the file stands for, if that has unpaid rows. A file that is changed
 // halfway would be a new batch, which would pay a row again whose amount was corrected.
 func (r *batchRun) markUnfinished() error {
@@ -63,7 +67,7 @@ func (r *batchRun) findMarkers(ctx context.Context, c *client.Client) (markers [
 	// Both paths count, since the next run may spell it otherwise, or find a link changed. A pipe has only one.
 	resolved, _ := filepath.EvalSymlinks(spelled)
 	for _, path := range slices.Compact([]string{cmp.Or(resolved, spelled), spelled}) {
-		marker := r.p.Home.Path("batches", fmt.Sprintf("%s%x", markerPrefix, sha256.Sum256([]byte(path))))
+		marker := markerOf(r.p.Home, path)
 		if err := r.holdMarker(marker); err != nil {
 			return nil, err
 		}

@@ -16,7 +16,10 @@ import (
 
 	"harbor/app"
 	"harbor/apps/payments"
+	"harbor/chain"
+	"harbor/client"
 	"harbor/internal/host/home"
+	"harbor/internal/host/payouts"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -48,6 +51,26 @@ func TestABatchThatIsFinishedByOnePathFreesItsOthers(t *testing.T) {
 	require.FileExists(t, other)
 }
 
+// leaveRefused leaves what a run on quill does whose one row is refused. The command would wait for the end of a minute.
+func leaveRefused(t *testing.T, h home.Home, path string, lifetime time.Duration) {
+	profile, err := h.Profile()
+	require.NoError(t, err)
+	c, err := client.New(*profile, client.Options{})
+	require.NoError(t, err)
+	defer c.Close()
+	quill, alice := c.Open("quill", 1, 1), ledgertest.Key("alice")
+	b, err := payouts.Open(t.Context(), h, payouts.Order{
+		Network: profile.Network, Currency: 1, Asset: 1, From: alice.Address(), Payments: []payouts.Payment{{Row: 1, To: bob, Amount: 7}},
+	}, nil)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, b.Close()) }()
+	require.NoError(t, b.Pay(t.Context(), quill, func(p *payouts.Payment) (*chain.Tx, error) {
+		return client.Sign(quill.Domain(), alice, client.Draft{Operations: []chain.Operation{payOwn(p.To, p.Amount)}, Lifetime: lifetime})
+	}, func() {}))
+	require.Error(t, b.Payments[0].Refusal)
+	require.NoError(t, home.WriteFile(markerOf(h, path), []byte(b.Name)))
+}
+
 func TestAFileWhoseRowsWereAllRefusedMayChangeOnceTheyHaveExpired(t *testing.T) {
 	t.Parallel()
 	// Nodes refuse every payment in this ledger's own currency.
@@ -59,7 +82,7 @@ func TestAFileWhoseRowsWereAllRefusedMayChangeOnceTheyHaveExpired(t *testing.T) 
 		return failure
 	}
 	require.NoError(t, os.WriteFile(path, []byte(bob.String()+",7\n"), 0o600))
-	require.Contains(t, run("--ledger quill --expires-in 3s"), "was refused")
+	leaveRefused(t, h, path, 3*time.Second)
 
 	var last string
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
@@ -69,6 +92,7 @@ func TestAFileWhoseRowsWereAllRefusedMayChangeOnceTheyHaveExpired(t *testing.T) 
 		require.NotContains(t, last, "partly paid")
 	}
 	require.Empty(t, last)
+	require.NoFileExists(t, markerOf(h, path))
 }
 
 func TestOfRunsOfOneFileThatStartTogetherOnlyOneSends(t *testing.T) {

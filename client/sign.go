@@ -31,6 +31,7 @@ type Draft struct {
 	// transaction only in the chain.MaxTxLifetime before it.
 	Expiry chain.Time
 	// Salt, if set, takes the place of a random one. Equal drafts with an Expiry are then one transaction, which a ledger applies once.
+	// If that is a whole minute, salts that differ by a multiple of chain.SaltsPerTry count as one too.
 	// If the Expiry is a whole minute, only one succeeds of those that differ just in MaxFee or Payer.
 	Salt *uint32
 

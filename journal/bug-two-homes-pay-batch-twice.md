@@ -25,10 +25,18 @@ Such an id can be foreseen, so its receipt no longer serves the client as proof 
 saves a second id, of its body without those. A later one with that id fails as `already_done`. Its run then searches, [records the row as paid](bug-both-homes-refused.md), and goes on. An `--expires-in` of over a minute now uses the windows too.
 The second id lies among the recent ones, so it needs no new state and no deletion. A failure saves none, or a session could use that to stop its owner's batch.
 
-**Still open.** Only saved payments are seen if one run has an `--expires-in` under a minute, another file, or release 0.4.0, or if the ledger is on earlier rules and the options differ. So too for a row that has failed in this minute for one of two homes whose options differ.
-To match expiries within a minute, the ledger would need a second id for every transaction. `TestTwoHomesOfWhichOneSignsForLessThanAWindowPayEachRowOnce` is expected to fail.
+**After a failure.** One home could be at a row's second salt, and another, with another fee, at its first. Both succeeded. The step is now 2^28, and the second id leaves out those top four bits, so all tries of a row share it.
 
-**Test.** `window_test.go` in `payouts`, where `TestTwoHomesThatAllowDifferentFeesPayEachRowOnce` failed before, `namesake_test.go` in `ledger`, and `TestTwoHomesThatPayOneBatchAtOncePayItOnce` with the real program.
+**A short `--expires-in`.** Such a run drew its salts, and used no windows. It now waits until no more than its lifetime is left of the window, and then signs what every other home does.
+Refusing the flag would break scripts, and ignoring it would leave a payment valid for longer than its payer was told. Matching any two expiries within a minute would need a second id for every transaction.
+
+**Test.** `window_test.go` in `payouts`, where `TestTwoHomesThatAllowDifferentFeesPayEachRowOnce` and `TestARowThatHasFailedForOneOfTwoHomesWithDifferentFeesIsPaidOnce` failed before, `namesake_test.go` in `ledger`, and `TestTwoHomesThatPayOneBatchAtOncePayItOnce` with the real program.
 
 **Cost.** A run that starts in a window's last 5 s waits for the next. A transaction lives for the rest of its window and not for a whole minute, so more expire, and are signed again at once. A long run searches once a minute.
 Each row costs nodes one more hash and one more id for two minutes. The slower home pays the fee of each row that fails.
+A run with a short `--expires-in` waits for up to a minute, and pays only in that part of each.
+
+## What no fix can reach
+
+Two homes that start together see the same ledger, so each signs what it would sign alone. Only the ledger can then stop one. Before version 6 of the rules it runs any two transactions whose ids differ, and those rules cannot change, since their blocks must replay.
+The ids differ if the payers or the highest fees do, which the users chose. Release 0.4.0 draws its salts, so no ledger can tell its row from a second payment that was meant. Nor can it for a row of another file.

@@ -9,8 +9,8 @@ import (
 )
 
 // Two signers who know nothing of each other can agree on a transaction's salt and expiry, so that it runs once. They may
-// still differ in who pays the fee, and how much. So from version 6 of the rules a success also saves the id of its
-// namesakes, and they fail. That is only for an expiry at a whole minute, which spares all others a second id.
+// still differ in who pays the fee, how much, and how often it has failed for them. So from version 6 of the rules a success also
+// saves the id of its namesakes, and they fail. That is only for an expiry at a whole minute, which spares all others a second id.
 
 // namesakeID returns the id that a transaction shares with its namesakes, if it can have any.
 func namesakeID(network chain.Hash, rules uint32, tx *chain.Tx) (_ chain.TxID, hasAny bool) {
@@ -20,6 +20,7 @@ func namesakeID(network chain.Hash, rules uint32, tx *chain.Tx) (_ chain.TxID, h
 	common := tx.TxBody
 	// No transaction has this version, and so none has this id.
 	common.Version, common.Signer, common.MaxFee, common.Payer = 0, chain.AccountSigner(tx.Sender), 0, nil
+	common.Guard.Salt %= chain.SaltsPerTry
 	return chain.TxIDOf(network, codec.Encode(&common), tx.Guard.Expiry), true
 }
 

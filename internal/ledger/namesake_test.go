@@ -29,6 +29,7 @@ func TestOfTransactionsThatDifferOnlyInTheirFeeOneSucceeds(t *testing.T) {
 	first, second := pay(5, dearer(10)), pay(5, dearer(11))
 	require.Equal(t, map[chain.TxID]string{first.ID: "", second.ID: "already_done"}, p.block(first, second))
 	p.saves("already_done", pay(5, dearer(12)))
+	p.saves("already_done", pay(5, func(b *chain.TxBody) { b.Guard.Salt += chain.SaltsPerTry }))
 	sponsored := by(p.of(bob.Address(), payTo(dave.Address(), 5), agreed, paidBy(carol.Address())), "bob")
 	p.saves("already_done", ledgertest.Seal(sponsored, chain.AsPayer, "carol"))
 	require.EqualValues(t, 5, p.balance(dave.Address()))

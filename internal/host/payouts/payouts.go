@@ -116,6 +116,8 @@ type Batch struct {
 	searched  searched
 	// usesWindows means that the signer takes its guards from the batch.
 	usesWindows bool
+	// lifetime is the longest for which a transaction may then be valid.
+	lifetime time.Duration
 }
 
 // Open takes up an order where its last run in this home stopped. If another process is paying a batch of

@@ -84,12 +84,12 @@ func (b *Batch) adoptNamesakes() error {
 	lost := map[attempt]*Payment{}
 	for _, p := range b.due() {
 		if p.newest != nil {
-			lost[attempt{b.purposeOf(p), p.ledger, p.newest.Guard.Expiry, p.newest.Guard.Salt}] = p
+			lost[attempt{b.purposeOf(p), p.ledger, p.newest.Guard.Expiry, p.newest.Guard.Salt % chain.SaltsPerTry}] = p
 		}
 	}
 	var adopted []*Payment
 	for _, o := range b.searched.Outlays {
-		if p := lost[attempt{o.Purpose, o.Ledger, o.ID.Expiry(), o.Salt}]; p != nil && o.ID != p.newest.ID {
+		if p := lost[attempt{o.Purpose, o.Ledger, o.ID.Expiry(), o.Salt % chain.SaltsPerTry}]; p != nil && o.ID != p.newest.ID {
 			p.Outcome, adopted = Outcome{Status: api.StatusSucceeded, ID: o.ID, Height: o.Height}, append(adopted, p)
 		}
 	}

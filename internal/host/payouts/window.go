@@ -12,26 +12,25 @@ import (
 
 // Two homes may pay one batch at once, and neither can see what the other has in a pool. So the ledger's time is cut into
 // windows, within which every home makes the same transaction for a row. It expires with its window, and a run signs for
-// a window only once it has searched every block of the earlier ones. Of transactions that differ only in their fee or its
-// payer, a ledger lets one succeed, since a window ends at a whole minute. See journal/bug-two-homes-pay-batch-twice.md.
+// a window only once it has searched every block of the earlier ones. Of transactions that differ only in their fee, its
+// payer or their try, a ledger lets one succeed, since a window ends at a whole minute. See journal/bug-two-homes-pay-batch-twice.md.
 const (
 	window = chain.Time(client.DefaultLifetime / time.Millisecond)
 	// leastLeft is the part of a window in which a transaction would hardly be saved.
 	leastLeft = 5 * time.Second
-	// saltsPerTry exceeds MostPayments, so that no two rows of a batch get the same salt.
-	saltsPerTry = 1 << 18
 )
 
 // UseWindows returns the guard that a signer must give a payment's next transaction. Call it after CheckLedger.
-func (b *Batch) UseWindows() func(*Payment) chain.Guard {
-	b.usesWindows = true
+// With a lifetime that is shorter than a window, the run signs only in that last part of each.
+func (b *Batch) UseWindows(lifetime time.Duration) func(*Payment) chain.Guard {
+	b.usesWindows, b.lifetime = true, lifetime
 	// With the name, another file's row is another payment.
 	first := crc32.ChecksumIEEE([]byte(b.Name))
 	return func(p *Payment) chain.Guard {
 		guard := chain.Guard{Expiry: b.windowEnd(), Salt: first + uint32(p.place)}
-		// It has failed in this window, as every home learns before it goes on to the next salt.
+		// It has failed in this window, and a ledger takes no id twice.
 		if p.ID.Expiry() == guard.Expiry && p.ledger == b.searched.reader.ledger.Domain().Ledger {
-			guard.Salt = p.newest.Guard.Salt + saltsPerTry
+			guard.Salt = p.newest.Guard.Salt + chain.SaltsPerTry
 		}
 		return guard
 	}
@@ -50,10 +49,22 @@ func (b *Batch) enterWindow(ctx context.Context, hasExpired bool) error {
 			return err
 		}
 	}
-	left := b.windowEnd().Std().Sub(b.searched.Time.Std()) - time.Since(b.searched.at)
-	if left >= leastLeft {
-		return nil
+	if left := b.timeLeft(); left < leastLeft {
+		if err := b.awaitNextWindow(ctx, left); err != nil {
+			return err
+		}
 	}
+	if early := b.timeLeft() - b.lifetime; early > 0 && !sleep.For(ctx, early) {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+func (b *Batch) timeLeft() time.Duration {
+	return b.windowEnd().Std().Sub(b.searched.Time.Std()) - time.Since(b.searched.at)
+}
+
+func (b *Batch) awaitNextWindow(ctx context.Context, left time.Duration) error {
 	// A search fails if the ledger has stopped.
 	for ending := b.windowEnd(); b.windowEnd() == ending; left = 0 {
 		if !sleep.For(ctx, max(left, lockPoll)) {

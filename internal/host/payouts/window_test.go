@@ -1,6 +1,7 @@
 package payouts
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/host/home"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
 )
@@ -24,7 +24,7 @@ func searchedBatch(t *testing.T, order Order, ledger *client.Ledger) (*Batch, fu
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, b.Close()) })
 	require.NoError(t, b.CheckLedger(t.Context(), ledger, Search{}, func(chain.Time) {}))
-	guardOf := b.UseWindows()
+	guardOf := b.UseWindows(client.DefaultLifetime)
 	return b, func(p *Payment) (*chain.Tx, error) {
 		guard, pay := guardOf(p), payments.Pay.With(payments.Payment{To: p.To, Amount: p.Amount})
 		return client.Sign(ledger.Domain(), alice, client.Draft{Operations: []chain.Operation{pay}, Expiry: guard.Expiry, Salt: &guard.Salt})
@@ -109,7 +109,7 @@ func TestTwoHomesThatAllowDifferentFeesPayEachRowOnce(t *testing.T) {
 	var signed []*chain.Tx
 	for maxFee := range uint64(2) {
 		b, _ := searchedBatch(t, toBob(n.Checkpoint().Network, 1), quill)
-		guard, pay := b.UseWindows()(b.Payments[0]), payments.Pay.With(payments.Payment{To: bob, Amount: 1})
+		guard, pay := b.UseWindows(client.DefaultLifetime)(b.Payments[0]), payments.Pay.With(payments.Payment{To: bob, Amount: 1})
 		tx, err := client.Sign(quill.Domain(), alice, client.Draft{Operations: []chain.Operation{pay}, MaxFee: maxFee, Expiry: guard.Expiry, Salt: &guard.Salt})
 		require.NoError(t, err)
 		signed = append(signed, tx)
@@ -189,19 +189,54 @@ func TestAHomeThatAllowsAnotherFeeLearnsThatTheRowIsPaid(t *testing.T) {
 
 func TestTwoHomesOfWhichOneSignsForLessThanAWindowPayEachRowOnce(t *testing.T) {
 	n, quill := quillInAWindow(t)
-	b, sign := searchedBatch(t, toBob(n.Checkpoint().Network, 1), quill)
-	usual, err := sign(b.Payments[0])
-	require.NoError(t, err)
-	// Such a run has no windows, and draws its salts.
-	brief, err := client.Sign(quill.Domain(), alice, client.Draft{Operations: usual.Operations, Expiry: b.searched.Time.Add(10 * chain.Second)})
-	require.NoError(t, err)
-	var held uint64
+	order := toBob(n.Checkpoint().Network, 1)
+	usual, signUsual := searchedBatch(t, order, quill)
+	brief, signBrief := searchedBatch(t, order, quill)
+	brief.UseWindows(10 * time.Second)
+	require.NoError(t, usual.prepare(usual.due(), signUsual))
+	require.NoError(t, brief.prepare(brief.due(), signBrief))
 	n.Edit(func(n *ledgertest.Network) {
-		n.Consumer("quill").Pool(usual)
-		n.Consumer("quill").Pool(brief)
+		n.Consumer("quill").Pool(usual.Payments[0].open)
+		n.Consumer("quill").Pool(brief.Payments[0].open)
 		n.Step()
-		held = n.Consumer("quill").Balance("bob")
+		require.EqualValues(t, ledgertest.Funds+1, n.Consumer("quill").Balance("bob"))
 	})
-	require.Greater(t, held, uint64(ledgertest.Funds))
-	knownbug.Expect(t, "two-homes-pay-batch-twice", func(t require.TestingT) { require.EqualValues(t, ledgertest.Funds+1, held) })
+}
+
+func TestARunSignsOnlyOnceTheWindowsEndIsWithinItsLifetime(t *testing.T) {
+	n, quill := quillInAWindow(t)
+	b, _ := searchedBatch(t, toBob(n.Checkpoint().Network, 1), quill)
+	// However slow this test is, most of the window is left.
+	b.searched.at = time.Now().Add(time.Hour)
+	b.UseWindows(10 * time.Second)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, b.enterWindow(ctx, false), context.Canceled)
+	b.UseWindows(2 * time.Hour)
+	require.NoError(t, b.enterWindow(ctx, false))
+}
+
+func TestARowThatHasFailedForOneOfTwoHomesWithDifferentFeesIsPaidOnce(t *testing.T) {
+	n, quill := quillInAWindow(t)
+	b, sign := searchedBatch(t, toBob(n.Checkpoint().Network, 1), quill)
+	require.NoError(t, b.prepare(b.due(), sign))
+	p := b.Payments[0]
+	p.open, p.Status = nil, api.StatusFailed
+	again, err := sign(p)
+	require.NoError(t, err)
+	// The other home is at its first try, and comes after the cause of the failure has gone.
+	others, err := client.Sign(quill.Domain(), alice, client.Draft{Operations: again.Operations, MaxFee: 9, Expiry: p.newest.Guard.Expiry, Salt: &p.newest.Guard.Salt})
+	require.NoError(t, err)
+	require.NoError(t, b.prepare(b.due(), sign))
+	n.Edit(func(n *ledgertest.Network) {
+		for _, tx := range []*chain.Tx{others, again} {
+			n.Consumer("quill").Pool(tx)
+			n.Step()
+		}
+		require.EqualValues(t, ledgertest.Funds+1, n.Consumer("quill").Balance("bob"))
+	})
+	require.NoError(t, b.send(t.Context(), quill, b.Payments, isUnsaved))
+	require.NoError(t, b.searchOn(t.Context()))
+	require.True(t, p.IsPaid())
+	require.Equal(t, others.ID, p.ID)
 }
