@@ -10,12 +10,18 @@
 If no node gives a block, the rows are shown as `unchecked`.
 A home's kept search had the same fault. It is now made again if its last block has another time than the one that was read.
 
-Our first version took a pruned block for one that no node gives, so an old batch failed for ever. The test for the open case below showed that.
+Our first version took a pruned block for one that no node gives, so an old batch failed for ever. The second trusted the note there, and on a ledger that had been taken over.
 
-**Not chosen.** Noting each block's hash would need only headers, but the journals of 0.4.0 have none.
+**A pruned block** leaves its header, so each note now has its block's time, which no replacement shares. A note of release 0.4.0 has none. It counts unless the header is empty, as after `abandon`, or later than the transaction's expiry.
+Such a row stays `unknown` if the blocks that could hold it are pruned too. **After a takeover,** a run on the successor reads the earlier ledger's blocks in the same way.
 
-**What is still open.** The note still counts if the block has been pruned, as the expected failure `TestARowIsNotPaidByAReplacedBlockThatHasBeenPruned` shows. By reading it also does if the ledger has been taken over, or if it is retired and no node gives the block.
+**Test.** `TestARowIsNotPaidByABlockThatWasReplaced`, `TestARowIsNotPaidByAReplacedBlockThatHasBeenPruned`, `TestARowIsNotPaidByAReplacedBlockOfALedgerThatWasTakenOver` and `TestAKeptSearchCountsOnlyWhileItsLastBlockStands`.
 
-**Test.** `TestARowIsNotPaidByABlockThatWasReplaced` and `TestAKeptSearchCountsOnlyWhileItsLastBlockStands`.
+**Cost.** Running a batch again reads the results of its blocks. Even a finished one needs a node of the ledger. Each note is about 40 bytes longer.
 
-**Cost.** Running a batch again reads the results of its blocks. Even a finished one needs a node of the ledger.
+## What no fix can reach
+
+If the ledger is retired and no node gives its blocks, the note still counts. The provider records only the last block, and the headers that lead back from it are gone. So a kept block and a replaced one look the same.
+
+We tried calling such rows `unchecked`. Then every batch that had paid a row on a ledger whose nodes have since gone failed for good, and paid none of its other rows on the successor. `TestARowThatStaysOpenLeavesNoKeptRowUnchecked` failed.
+That harms every such payer, where the bug needs an abandoned block as well, and a payer who did not run the batch again while a node was left.

@@ -33,6 +33,7 @@ type outlay struct {
 	Salt    uint32
 	Ledger  chain.LedgerID
 	Height  uint64
+	Time    chain.Time
 	// Books is set for a `pay` that moved no funds, and Settles for a movement that is not itself a payment. Both are the
 	// purpose without its memo, since a later transaction settles with a memo of its own.
 	Books, Settles purpose
@@ -64,7 +65,7 @@ func outlaysIn(page client.EventPage, account chain.Address, currency chain.Asse
 	}
 	for _, tx := range page.Sent {
 		for _, asked := range rowsOf(tx) {
-			o := outlay{Purpose: purposeOf(tx.Memo, currency, asked), ID: tx.ID, Salt: tx.Guard.Salt, Ledger: tx.Ledger, Height: page.Cursor.Height - 1}
+			o := outlay{Purpose: purposeOf(tx.Memo, currency, asked), ID: tx.ID, Salt: tx.Guard.Salt, Ledger: tx.Ledger, Height: page.Cursor.Height - 1, Time: page.Time}
 			if !hasMoved[tx.ID] {
 				o.Books = purposeOf("", currency, asked)
 			}
@@ -77,7 +78,7 @@ func outlaysIn(page client.EventPage, account chain.Address, currency chain.Asse
 		}
 		d := e.Deposit
 		moved := row{d.To, d.Amount}
-		o := outlay{ID: e.Tx, Ledger: e.Ledger, Height: e.Height}
+		o := outlay{ID: e.Tx, Ledger: e.Ledger, Height: e.Height, Time: page.Time}
 		if e.Cause != nil {
 			o.Purpose, o.Salt = purposeOf(d.Memo, d.Asset, moved), e.Cause.Guard.Salt
 		}

@@ -47,6 +47,8 @@ type Payment struct {
 	ledger chain.LedgerID
 	// newest is the last transaction that this home has signed for it.
 	newest *chain.Tx
+	// savedAt is the time of the block at its Height, or 0 in a note of release 0.4.0.
+	savedAt chain.Time
 }
 
 // An Outcome is what became of a payment's newest transaction.
@@ -327,7 +329,7 @@ func (b *Batch) send(ctx context.Context, ledger *client.Ledger, open []*Payment
 			p.Refusal = nil
 			switch refusal, isRefused := errors.AsType[*client.Refusal](err); {
 			case receipt != nil:
-				p.open, p.Outcome = nil, Outcome{receipt.Status, receipt.ID, receipt.Height, receipt.Failure}
+				p.open, p.Outcome, p.savedAt = nil, Outcome{receipt.Status, receipt.ID, receipt.Height, receipt.Failure}, receipt.Time
 			case provesUnpaid(err):
 				p.open, p.Status = nil, api.StatusExpired
 			default:

@@ -24,6 +24,7 @@ type note struct {
 	Payment int         `json:"payment"`
 	Signed  chain.Bytes `json:"transaction,omitempty"`
 	Outcome
+	SavedAt chain.Time `json:"saved_at,omitzero"`
 	// IsUndone marks an expiry that is a takeover's doing. A copy of the ledger may still have the payment.
 	IsUndone bool `json:"undone,omitempty"`
 }
@@ -163,7 +164,7 @@ func (n *note) apply(network chain.Hash, payments []Payment) (err error) {
 		return errors.New("it is of another batch")
 	}
 	p := &payments[n.Payment]
-	if p.Outcome, p.open = n.Outcome, nil; n.Status == api.StatusUnknown {
+	if p.Outcome, p.savedAt, p.open = n.Outcome, n.SavedAt, nil; n.Status == api.StatusUnknown {
 		if p.open, err = chain.ParseTx(network, n.Signed); err == nil {
 			p.ledger, p.newest = p.open.Ledger, p.open
 		}
@@ -177,7 +178,7 @@ func (r *record) note(payments []*Payment) error { return r.noteAs(payments, fal
 func (r *record) noteAs(payments []*Payment, isUndone bool) error {
 	notes := make([][]byte, len(payments))
 	for i, p := range payments {
-		n := note{Payment: p.place, Outcome: p.Outcome, IsUndone: isUndone}
+		n := note{Payment: p.place, Outcome: p.Outcome, SavedAt: p.savedAt, IsUndone: isUndone}
 		if p.open != nil {
 			n.Signed = p.open.Raw
 		}

@@ -90,7 +90,7 @@ func (b *Batch) adoptNamesakes() error {
 	var adopted []*Payment
 	for _, o := range b.searched.Outlays {
 		if p := lost[attempt{o.Purpose, o.Ledger, o.ID.Expiry(), o.Salt % chain.SaltsPerTry}]; p != nil && o.ID != p.newest.ID {
-			p.Outcome, adopted = Outcome{Status: api.StatusSucceeded, ID: o.ID, Height: o.Height}, append(adopted, p)
+			p.Outcome, p.savedAt, adopted = Outcome{Status: api.StatusSucceeded, ID: o.ID, Height: o.Height}, o.Time, append(adopted, p)
 		}
 	}
 	if len(adopted) == 0 {

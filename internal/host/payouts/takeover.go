@@ -24,6 +24,9 @@ func (b *Batch) settleEarlier(ctx context.Context, c *client.Client, id chain.Le
 	}
 	// A takeover under version 2 of the rules names no height, so it decides nothing.
 	if !handover.NoBlocks {
+		if err := b.reopenVoid(ctx, earlier); err != nil {
+			return err
+		}
 		err = b.send(ctx, earlier, stillOpen(b.sentTo(id)), func(err error) bool {
 			retired, ended := errors.AsType[*client.Retired](err)
 			return isUnsaved(err) || ended && retired.Unread == nil && handover.Lacks(retired.Searched+1)

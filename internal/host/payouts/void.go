@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -24,12 +25,9 @@ func (b *Batch) reopenVoid(ctx context.Context, ledger *client.Ledger) error {
 		}
 	}
 	var void []*Payment
-	for height, noted := range byHeight {
-		saved, err := savedAt(ctx, ledger, height)
-		if connect.CodeOf(err) == connect.CodeOutOfRange {
-			// Nothing but the note is left.
-			continue
-		} else if err != nil {
+	for _, height := range slices.Sorted(maps.Keys(byHeight)) {
+		holds, err := blockAt(ctx, ledger, height)
+		if err != nil {
 			// A retired ledger's nodes may be gone for good, and then its last block decides.
 			if lineage, unknown := ledger.Lineage(ctx); unknown == nil && lineage.State == provider.StateRetired {
 				break
@@ -37,7 +35,7 @@ func (b *Batch) reopenVoid(ctx context.Context, ledger *client.Ledger) error {
 			b.unchecked = append(b.unchecked, id)
 			return fmt.Errorf("%v does not show whether block %d still holds this batch's payments: %w", ledger, height, err)
 		}
-		void = append(void, slices.DeleteFunc(noted, func(p *Payment) bool { return saved[p.ID] })...)
+		void = append(void, slices.DeleteFunc(byHeight[height], holds)...)
 	}
 	if len(void) == 0 {
 		return nil
@@ -51,8 +49,26 @@ func (b *Batch) reopenVoid(ctx context.Context, ledger *client.Ledger) error {
 	return b.markSent()
 }
 
-// savedAt returns the ids of a block's transactions.
-func savedAt(ctx context.Context, ledger *client.Ledger, height uint64) (map[chain.TxID]bool, error) {
+// blockAt returns whether the block at a height holds a row's transaction. Of a pruned block only the header is left.
+func blockAt(ctx context.Context, ledger *client.Ledger, height uint64) (holds func(*Payment) bool, _ error) {
+	saved, err := idsAt(ctx, ledger, height)
+	if connect.CodeOf(err) != connect.CodeOutOfRange {
+		return func(p *Payment) bool { return saved[p.ID] }, err
+	}
+	pruned, err := ledger.Header(ctx, height)
+	return func(p *Payment) bool { return p.fits(&pruned.Header) }, err
+}
+
+// fits reports whether a header may be that of a row's receipt. A block's replacement is later, and usually empty.
+func (p *Payment) fits(header *chain.Header) bool {
+	if p.savedAt != 0 {
+		return header.Time == p.savedAt
+	}
+	return header.TxCount > 0 && header.Time <= p.ID.Expiry()
+}
+
+// idsAt returns the ids of a block's transactions.
+func idsAt(ctx context.Context, ledger *client.Ledger, height uint64) (map[chain.TxID]bool, error) {
 	// After an empty page, the next call asks another node.
 	for range len(ledger.Nodes()) + 1 {
 		blocks, err := ledger.Blocks(ctx, client.BlockRange{From: height, Count: 1, Results: true})

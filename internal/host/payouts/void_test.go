@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/api"
+	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/codec"
+	"harbor/internal/host/home"
 	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
@@ -61,14 +63,59 @@ func TestARowIsNotPaidByAReplacedBlockThatHasBeenPruned(t *testing.T) {
 	n, _ := quillInAWindow(t)
 	node := n.Serve("quill")
 	quill := clientOf(t, n, map[string]*servertest.Port{"quill": node}).Open("quill", 1, 1)
-	b, sign := searchedBatch(t, toBob(n.Checkpoint().Network, 1), quill)
+	b, sign := searchedBatch(t, toBob(n.Checkpoint().Network, 1, 2, 3, 4, 5), quill)
 	require.NoError(t, b.prepare(b.due(), sign))
-	n.Edit(func(n *ledgertest.Network) { n.Run(10 * chain.Minute) })
+	var full, late *chain.Header
+	n.Edit(func(n *ledgertest.Network) {
+		ledger := n.Consumer("quill")
+		ledger.Pool(b.Payments[0].open)
+		ledger.Pool(b.Payments[1].open)
+		n.Step()
+		full = ledger.HeaderAt(ledger.Head().Height)
+		n.Run(2 * chain.Minute)
+		ledger.Send("bob", payments.Pay.With(payments.Payment{To: bob, Amount: 1}))
+		n.Step()
+		late = ledger.HeaderAt(ledger.Head().Height)
+		n.Run(8 * chain.Minute)
+	})
 	require.NoError(t, node.Blocks().Prune(550))
-	row := b.Payments[0]
-	row.open, row.Status, row.Height = nil, api.StatusSucceeded, 3
-	require.NoError(t, b.Settle(t.Context(), nil, quill))
-	knownbug.Expect(t, "batch-calls-void-row-paid", func(t require.TestingT) { require.NotEqual(t, api.StatusSucceeded, row.Status) })
+	// Release 0.4.0 noted no times.
+	for i, noted := range []chain.Header{*full, {Height: full.Height}, {Height: full.Height, Time: full.Time - 1}, {Height: full.Height + 1}, {Height: late.Height}} {
+		b.Payments[i].payAt(1, noted.Height)
+		b.Payments[i].savedAt = noted.Time
+	}
+	require.NoError(t, b.record.note(b.Payments))
+	kept, err := peekRecord(b.path())
+	require.NoError(t, err)
+	b.Payments, _ = replay(b.order.Network, kept.notes)
+	require.NoError(t, b.reopenVoid(t.Context(), quill))
+	require.Equal(t, b.Payments[2:], b.Unpaid())
+	require.Empty(t, b.due(), "a later block may hold them")
+}
+
+func TestARowIsNotPaidByAReplacedBlockOfALedgerThatWasTakenOver(t *testing.T) {
+	n := servertest.NewOf(t, ledgertest.Config{Start: chain.TimeOf(time.Now().Add(-time.Hour)), Consumers: []string{"quill"}})
+	order := toBob(n.Checkpoint().Network, 1, 2)
+	b, err := Open(t.Context(), home.Home(t.TempDir()), order, nil)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, b.Close()) }()
+	n.Edit(func(n *ledgertest.Network) {
+		require.NoError(t, b.prepare(b.Payments, signerOf(order, n.Now.Add(5*chain.Second))))
+		ledger := n.Consumer("quill")
+		ledger.Pool(b.Payments[0].open)
+		n.Step()
+		for _, p := range b.Payments {
+			p.payAt(1, ledger.Head().Height)
+		}
+		n.Run(10 * chain.Second)
+		launch := n.NewSuccessor("heir", ledger)
+		retire(n, ledger)
+		n.LaunchAs(launch)
+		n.Step()
+	})
+	c := clientOf(t, n, map[string]*servertest.Port{"quill": n.Serve("quill"), "heir": n.Serve("heir")})
+	require.NoError(t, b.Settle(t.Context(), c, c.Open("heir", 2, 2)))
+	require.Equal(t, b.Payments[1:], b.due())
 }
 
 func TestAReaderMissesNoDepositInABlockThatReplacesOneThatItHasRead(t *testing.T) {
