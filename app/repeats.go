@@ -11,15 +11,23 @@ import (
 // If operators give up a block of the provider, it passes on again what that block took from consumers. Its books
 // then count each transfer once. So from version 6 of the rules a consumer drops one that it has had.
 
-// keptFingerprints is how many of each origin's latest numbers have one.
-const keptFingerprints = 1024
+const (
+	// keptFingerprints is how many of each origin's latest numbers have one. The provider can take again only what the
+	// origin still holds, so this is twice the size of an exit with its reserve. The rest is for the returns in it.
+	keptFingerprints = 2 * (ExitRoom + consumerReserve)
+	// fingerprintsPerEntry saves a key for each.
+	fingerprintsPerEntry = 32
+)
 
 // fingerprints tell a repeat from a new transfer with the same number, which comes if the origin has given up a block too.
-var fingerprints = NewMap[TransferID, uint64]("had")
+var fingerprints = NewMap[TransferID, fingerprintRow]("had")
 
-func fingerprintOf(t *chain.Transfer) (slot TransferID, fingerprint uint64) {
-	sum := sha256.Sum256(codec.Encode(t))
-	return TransferID{t.Origin, t.Number % keptFingerprints}, binary.BigEndian.Uint64(sum[:])
+type fingerprintRow [fingerprintsPerEntry]uint32
+
+// fingerprintOf is never 0, which marks a free place.
+func fingerprintOf(t *chain.Transfer) (row TransferID, place uint64, fingerprint uint32) {
+	sum, slot := sha256.Sum256(codec.Encode(t)), t.Number%keptFingerprints
+	return TransferID{t.Origin, slot / fingerprintsPerEntry}, slot % fingerprintsPerEntry, max(binary.BigEndian.Uint32(sum[:]), 1)
 }
 
 // mayRepeat leaves out what the provider sends or receives itself, which goes back with its block.
@@ -30,8 +38,10 @@ func (c *Context) mayRepeat(t *chain.Transfer) bool {
 func (c *Context) noteHad(t *chain.Transfer) {
 	bank := c.bank()
 	if newestFrom.Set(bank, t.Origin, t.Number); c.mayRepeat(t) {
-		slot, fingerprint := fingerprintOf(t)
-		fingerprints.Set(bank, slot, fingerprint)
+		row, place, fingerprint := fingerprintOf(t)
+		had, _ := fingerprints.Get(bank, row)
+		had[place] = fingerprint
+		fingerprints.Set(bank, row, had)
 	}
 }
 
@@ -47,7 +57,7 @@ func (c *Context) hasHad(t *chain.Transfer) bool {
 	if t.Number > newest {
 		return false
 	}
-	slot, fingerprint := fingerprintOf(t)
-	had, _ := fingerprints.Get(bank, slot)
-	return had == fingerprint || newest-t.Number >= keptFingerprints
+	row, place, fingerprint := fingerprintOf(t)
+	had, _ := fingerprints.Get(bank, row)
+	return had[place] == fingerprint
 }

@@ -9,7 +9,7 @@ Found by an independent tester (a model), on real processes.
 **Fix.** From version 6 of the rules, a consumer drops another consumer's transfer if it has passed that number, and has the same fingerprint on record. It drops a return that it has on record too. The provider's books count each once, so they are right again.
 
 A destination that refused the first copy does not refuse the second. If its return reached the provider before the transfer did again, the books would not cover it, and the funds would be lost.
-So the provider stops reading a ledger at such a return, until it has taken the transfer from its running origin.
+So the provider [sets such a return aside](bug-passed-on-transfer-lost-after-second-fault.md), until it has taken the transfer again.
 
 | Option | Why not |
 | --- | --- |
@@ -19,7 +19,7 @@ So the provider stops reading a ledger at such a return, until it has taken the 
 **Tests.** `TestATransferThatTheProviderPassesOnAgainArrivesOnce`, `TestAReturnThatTheProviderPassesOnAgainIsPaidOnce` and `TestARefusedTransferThatTheProviderPassesOnAgainComesBackOnce` failed before the fix.
 `TestALaterTransferArrivesThoughItsOriginAndTheProviderBothAbandonedItsNamesake` failed with the number alone.
 
-**Cost.** A hash and a write for each transfer that a consumer takes from another, which was not measured, and up to 1,024 entries for each origin. A ledger whose return must wait sends nothing until the origin is read, or retired.
+**Cost.** A hash and a write for each transfer that a consumer takes from another, which was not measured.
 
-**What is left, by reasoning.** A destination on version 5 [keeps no such record](bug-older-reader-paid-twice.md). If the origin and the provider both give up blocks, a later transfer is still taken for a repeat if it equals the lost one in every field, or is 1,024 numbers behind the newest.
-A refused transfer is lost if its origin is retired before the provider has read it again.
+**What is left.** A destination on version 5 [keeps no such record](bug-older-reader-paid-twice.md). If the origin gives up a block too, an equal transfer [is taken for a repeat](bug-equal-transfer-taken-for-repeat.md).
+By reading, the funds also exist twice if the provider returns the second copy itself, as when the destination has been retired meanwhile. That is the loss of which `--force` warns.

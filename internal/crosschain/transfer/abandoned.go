@@ -101,8 +101,9 @@ func rejoinConsumer(c *app.Context, batch *Batch) {
 	h.release(l, batch, since)
 	if len(batch.Transfers) == 0 && batch.Confirmed > l.Received {
 		l.Received = min(batch.Confirmed, l.Received+QueueRoom)
+		h.routeSkipped(l)
 	}
-	links.Set(c, l.currency, l.Link)
+	h.save()
 }
 
 // release puts what is withheld in a line's queue, after the places that the line has taken from blocks that were given up.
@@ -138,6 +139,7 @@ func (h *hub) release(l *line, batch *Batch, since chain.Time) {
 		h.moveAlong(l, skipped)
 		h.offerWhile(l, offered+skipped, l.Sent, func(uint64, *app.Withheld) bool { return true })
 		withheldSince.Delete(h.c, l.currency)
+		l.isWithheld = false
 	}
 }
 

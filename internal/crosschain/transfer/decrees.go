@@ -41,6 +41,8 @@ func (h *hub) routeDecree(from *line, t chain.Transfer) {
 	}
 	var refusal error
 	switch kind := t.Decree().Kind; {
+	case h.takeRefusal(to, t) != "":
+		refusal = app.ErrStateFull
 	case to.state == "" || to.state == ledgers.Launching || to == from || to.currency != t.Destination:
 		refusal = app.ErrNoSuchLedger
 	case !h.heeds(to):

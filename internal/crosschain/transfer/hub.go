@@ -44,7 +44,7 @@ func IsNews(v *app.View, batch *Batch) bool {
 		return false
 	}
 	l, _ := links.Get(v, batch.Currency)
-	return min(batch.Received, l.Sent) > l.Confirmed || len(batch.Transfers) > 0 && !l.isBlocked(v.Rules) && !isEarlyReturn(v, &batch.Transfers[0])
+	return min(batch.Received, l.Sent) > l.Confirmed || len(batch.Transfers) > 0 && !l.isBlocked(v.Rules) && !mustWait(v, batch.Currency, &batch.Transfers[0])
 }
 
 // Route takes a ledger's batch on the provider, and queues each transfer for its destination or its origin.
@@ -59,10 +59,13 @@ func Route(c *app.Context, batch *Batch) {
 	from := h.open(batch.Currency)
 	h.confirm(from, batch.Received)
 	for _, t := range batch.Transfers {
-		if from.isBlocked(c.Rules) || isEarlyReturn(&c.View, &t) {
+		if from.isBlocked(c.Rules) || mustWait(&c.View, from.currency, &t) {
 			break
 		}
-		if from.Received++; !h.isVoidReturn(from, &t, batch) {
+		from.Received++
+		if isEarlyReturn(&c.View, &t) {
+			h.setAside(from, earlyReturn{t, batch.Supply})
+		} else if !h.isVoidReturn(from, &t, batch) {
 			h.route(from, t, batch.Supply)
 		}
 	}
@@ -71,11 +74,7 @@ func Route(c *app.Context, batch *Batch) {
 		own.Advance(from.stored.Received, batch.Time, batch.Dating)
 		datings.Set(c, from.currency, own)
 	}
-	for _, l := range h.lines {
-		if l.Link != l.stored {
-			links.Set(c, l.currency, l.Link)
-		}
-	}
+	h.save()
 }
 
 // ServeProvider is the provider's own end: what a relay and two packets do for a consumer.
@@ -135,6 +134,14 @@ func (h *hub) open(currency chain.Asset) *line {
 	return l
 }
 
+func (h *hub) save() {
+	for _, l := range h.lines {
+		if l.Link != l.stored {
+			links.Set(h.c, l.currency, l.Link)
+		}
+	}
+}
+
 func (h *hub) confirm(l *line, count uint64) {
 	maxDropped := 2 * uint64(ledger.MaxArrivals(h.c.Rules, l.currency))
 	for end := min(count, l.Sent, l.Confirmed+maxDropped); l.Confirmed < end; l.Confirmed++ {
@@ -170,11 +177,15 @@ func (h *hub) route(from *line, t chain.Transfer, supply uint64) {
 		return
 	}
 	t.Origin, t.Number = from.currency, from.Received
-	switch to := h.open(ledgers.CurrencyOf(h.c, t.Destination)); {
+	to := h.open(ledgers.CurrencyOf(h.c, t.Destination))
+	switch refusal := h.takeRefusal(to, t); {
 	case !covered:
 		// The books never had these funds, so they do not get them back either.
 		t.Refusal = app.FailureCode(ErrOverdrawn)
 		h.enqueue(from, &t)
+	case refusal != "":
+		t.Refusal = refusal
+		h.deposit(from, &t)
 	case to.state != ledgers.Running || to == from:
 		t.Refusal = app.FailureCode(ErrNoSuchLedger)
 		h.deposit(from, &t)
