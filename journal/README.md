@@ -375,7 +375,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [slower-blocks-eat-retire-slack](bug-slower-blocks-eat-retire-slack.md), [two-motions-stop-provider](bug-two-motions-stop-provider.md), [vote-on-periods-stops-provider](bug-vote-on-periods-stops-provider.md)
 - **Transfers after a stall or a forced loss:**
   [delivered-transfer-reads-returned](bug-delivered-transfer-reads-returned.md), [providers-number-used-twice](bug-providers-number-used-twice.md), [returned-transfer-reads-delivered](bug-returned-transfer-reads-delivered.md),
-  [routed-transfer-arrives-twice](bug-routed-transfer-arrives-twice.md),
+  [routed-transfer-arrives-twice](bug-routed-transfer-arrives-twice.md), [passed-on-transfer-lost-after-second-fault](bug-passed-on-transfer-lost-after-second-fault.md), [equal-transfer-taken-for-repeat](bug-equal-transfer-taken-for-repeat.md),
   [flood-after-stall-starves-arrivals](bug-flood-after-stall-starves-arrivals.md), [older-reader-paid-twice](bug-older-reader-paid-twice.md), [second-abandon-loses-transfer](bug-second-abandon-loses-transfer.md)
 
 ### Bugs: the end of a ledger

@@ -10,7 +10,7 @@
 If no node gives a block, the rows are shown as `unchecked`.
 A home's kept search had the same fault. It is now made again if its last block has another time than the one that was read.
 
-Our first version took a pruned block for one that no node gives, so an old batch failed for ever. The second trusted the note there, and on a ledger that had been taken over.
+Our first version took a pruned block for one that no node gives, so an old batch failed for ever. The second trusted the note there, even on one node's word, as another independent tester (a model) showed, and on a ledger that had been taken over.
 
 **A pruned block** leaves its header, so each note now has its block's time, which no replacement shares. A note of release 0.4.0 has none. It counts unless the header is empty, as after `abandon`, or later than the transaction's expiry.
 Such a row stays `unknown` if the blocks that could hold it are pruned too. **After a takeover,** a run on the successor reads the earlier ledger's blocks in the same way.

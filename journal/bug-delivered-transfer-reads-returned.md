@@ -14,4 +14,4 @@ Dropping only a number that the provider has yet to use would be simpler, but th
 
 **Tests.** `TestTheReturnOfAnAbandonedTransferIsNotTakenForThatOfTheProvidersNext` failed before the fix, in both orders. `TestTheProviderTakesBackATransferThoughTheBlockThatReleasedItIsAbandoned` guards a true return.
 
-**Cost.** One more read for each return to the provider. The two transfers [still share a number](bug-providers-number-used-twice.md).
+**Cost.** One more read for each return to the provider. The two transfers [no longer share a number](bug-providers-number-used-twice.md).

@@ -84,8 +84,11 @@ const leastStall = 3 * chain.Second
 
 // FollowsStall reports whether the block may have replaced one that was given up, from version 6 of the rules.
 func (b *Block) FollowsStall() bool {
-	return b.Rules >= chain.GuardedRules && b.Time.Since(b.execution.head.Time) > b.Previous.Settings.BlockInterval+leastStall
+	return b.Rules >= chain.GuardedRules && b.SinceParent() > b.Previous.Settings.BlockInterval+leastStall
 }
+
+// SinceParent returns how much later the block is than the one before it.
+func (b *Block) SinceParent() chain.Duration { return b.Time.Since(b.execution.head.Time) }
 
 // Settle confirms the withheld transfers whose numbers the provider has counted, or returns them as far as the block has
 // room. If that count is from after the stall, and none of them is left, the withholding ends. A role calls it in End.

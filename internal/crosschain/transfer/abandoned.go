@@ -31,6 +31,22 @@ func BeginProvider(b *ledger.Block) {
 	for _, r := range ledgers.Consumers(b) {
 		withheldSince.Set(b.Context, ledgers.CurrencyOf(b, r.ID), b.Time)
 	}
+	skipOwnNumbers(b)
+}
+
+// numbersPerMs is more transfers than the provider can send.
+const numbersPerMs = 32
+
+// skipOwnNumbers passes over every number that lost blocks can have given to the provider's own transfers. It cannot ask
+// which those are, since a transfer has its number at once. A longer stall skips more, and so covers a lost block that skipped too.
+func skipOwnNumbers(b *ledger.Block) {
+	// The last block may have left returns in the queue, which has no gaps.
+	routeOwn(b)
+	if own, _ := links.Get(b, chain.ProviderID); own.Received == b.Port().Sent {
+		own.Received += uint64(b.SinceParent()/chain.Millisecond) * numbersPerMs
+		links.Set(b.Context, chain.ProviderID, own)
+		b.SkipTransfers(own.Received, 0)
+	}
 }
 
 func withholdsFrom(v *app.View, reader chain.LedgerID) bool {

@@ -7,8 +7,8 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/crosschain/transfer"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -123,5 +123,39 @@ func TestTheProviderUsesNoNumberThatAConsumerHasSeen(t *testing.T) {
 	w.steps(4)
 	seen := ledgertest.Ask(w.quill, app.TraceTransfer, app.TransferID{Origin: chain.ProviderID}).Newest
 	next := w.send(w.Provider, "alice", remit(w.quill, chain.ProviderID, 7, ""))
-	knownbug.Expect(t, "providers-number-used-twice", func(t require.TestingT) { require.Greater(t, next.Number, seen) })
+	require.Greater(t, next.Number, seen)
+}
+
+func TestTheProviderUsesNoNumberOfAnyBlockThatItHasGivenUp(t *testing.T) {
+	w := newWorld(t, chain.GuardedRules)
+	var last uint64
+	for range 3 {
+		abandon := w.Provider.Mark()
+		// Each is in the very block that replaces the one before.
+		sent := w.send(w.Provider, "alice", remit(w.quill, chain.ProviderID, 7, ""))
+		require.Greater(t, sent.Number, last)
+		last, w.Provider.Stopped = sent.Number, true
+		w.steps(5)
+		abandon()
+		w.Provider.Stopped = false
+	}
+	kept := w.send(w.Provider, "alice", remit(w.quill, chain.ProviderID, 500, "refuse"))
+	w.steps(8)
+	require.Equal(t, transfer.Returned, w.locate(kept).Status)
+	w.Provider.Replay(func(uint64) bool { return true })
+}
+
+func TestTheProviderSkipsNumbersThoughItsLastBlockLeftAReturn(t *testing.T) {
+	w := newWorld(t, chain.AssetRules)
+	w.Provider.MoveTo = chain.GuardedRules
+	w.RunUntil(chain.Hour, func() bool { return w.Provider.Head().Rules == chain.GuardedRules })
+	port := func() app.Port { return ledgertest.Ask(w.Provider, app.TraceTransfer, app.TransferID{}).Port }
+	// Quill is on version 2, so it lets this leave.
+	refused := w.send(w.quill, "alice", app.SendTransfer.With(app.Remittance{Ledger: chain.ProviderID, To: provider.StakePool, Asset: w.quill.ID(), Amount: 5}))
+	w.RunUntil(chain.Minute, func() bool { return port().Sent > port().Confirmed })
+	w.stall()
+	require.Greater(t, w.send(w.Provider, "alice", remit(w.quill, chain.ProviderID, 7, "")).Number, uint64(app.ExitRoom))
+	w.steps(8)
+	require.Equal(t, transfer.Returned, w.locate(refused).Status)
+	require.EqualValues(t, 7, holds(w.quill, "bob", chain.ProviderID))
 }

@@ -82,20 +82,28 @@ func ServeProvider(b *ledger.Block) {
 	if b.Rules < app.AssetRules {
 		return
 	}
-	own, _ := links.Get(b, chain.ProviderID)
-	outward, inward := limitOf(b.Rules, chain.ProviderID), limit{count: ledger.MaxArrivals(b.Rules, b.Ledger), bytes: math.MaxInt}
+	inward := limit{count: ledger.MaxArrivals(b.Rules, b.Ledger), bytes: math.MaxInt}
 	if b.Rules < chain.FairRules {
 		inward.bytes = 176 << 10
-	} else {
+	}
+	out := routeOwn(b)
+	in := readCounts(&b.View, chain.ProviderID, true)
+	in.readTransfers(&b.View, out.Received, true, inward)
+	Accept(b, in)
+	Receive(b, false)
+}
+
+// routeOwn routes what the provider's own end has sent, and returns that batch.
+func routeOwn(b *ledger.Block) *Batch {
+	own, _ := links.Get(b, chain.ProviderID)
+	outward := limitOf(b.Rules, chain.ProviderID)
+	if b.Rules >= chain.FairRules {
 		outward = limit{count: app.ExitRoom, bytes: math.MaxInt}
 	}
 	out := readCounts(&b.View, chain.ProviderID, false)
 	out.readTransfers(&b.View, own.Received, false, outward)
 	Route(b.Context, out)
-	in := readCounts(&b.View, chain.ProviderID, true)
-	in.readTransfers(&b.View, out.Received, true, inward)
-	Accept(b, in)
-	Receive(b, false)
+	return out
 }
 
 // A hub holds the lines that one batch touches, so that each is read and written once.
