@@ -7,6 +7,7 @@
 package lead
 
 import (
+	"math"
 	"time"
 
 	"harbor/chain"
@@ -46,6 +47,7 @@ type Leader struct {
 	// backlog is the bytes that a backlog has had. It may fill the block to lowWater, which rises until the due time.
 	backlog, lowWater int
 	roomAt            time.Duration
+	lot               mempool.Lot
 
 	begunAt, sentAt                 time.Duration
 	parts, bytes                    int
@@ -75,6 +77,8 @@ type Moment struct {
 	// Scarce means that the last block ran out of work. This one's would go to whoever came first, so
 	// nothing leaves before the opening, when all take turns.
 	Scarce bool
+	// Lot rounds the shares of the backlog and of urgent transactions.
+	Lot mempool.Lot
 }
 
 // A Cut is the next step. If it neither opens the block nor has entries nor ends it, it is a sign of life.
@@ -84,13 +88,19 @@ type Cut struct {
 	Haste       spread.Haste
 }
 
+// LotOf returns the lot of a turn. An irrational step spreads the lots evenly, and this one is not in step with a forwarder's.
+func LotOf(turn uint64) mempool.Lot {
+	_, lot := math.Modf(float64(uint32(turn)) * math.Sqrt(3))
+	return mempool.Lot(lot)
+}
+
 // Ended reports whether the last cut has been made.
 func (l *Leader) Ended() bool { return l.ended }
 
 // Appetite says of which kind the block will soon want more than what waits for it.
 func (l *Leader) Appetite() verify.Appetite {
 	soon, fresh := min(l.room+l.window/shares, l.window-l.bytes), l.queue.Fresh.Bytes()
-	return verify.Appetite{Fresh: fresh < soon, Backlog: l.queue.Backlog.Bytes() < l.backlogRoom(fresh)+l.window/shares/2}
+	return verify.Appetite{Fresh: fresh < soon, Backlog: l.queue.Backlog.Bytes() < l.backlogRoom(fresh, l.window)+l.window/shares/2}
 }
 
 // Bytes returns the size of the transactions that have been cut.
@@ -151,9 +161,11 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 		waiting = 0
 	}
 	if waiting > 0 {
-		fresh, backlog = l.split(min(l.usable(nearsEnd), l.part))
+		room := min(l.usable(nearsEnd), l.part)
+		_, backlog = l.split(room)
 		old := l.queue.Backlog.Take(backlog)
-		cut.Entries, l.backlog = append(l.queue.Fresh.TakeUrgent(fresh), old...), l.backlog+mempool.BytesOf(old)
+		l.backlog += mempool.BytesOf(old)
+		cut.Entries = append(l.queue.Fresh.TakeUrgent(room-mempool.BytesOf(old), l.lot), old...)
 	}
 	bytes := mempool.BytesOf(cut.Entries)
 	l.room, l.bytes = l.room-bytes, l.bytes+bytes
@@ -180,17 +192,30 @@ func (l *Leader) enoughForAPart() int {
 // split shares out some of the room between what is fresh and the backlog.
 func (l *Leader) split(room int) (fresh, backlog int) {
 	fresh = min(l.queue.Fresh.Bytes(), room)
-	backlog = min(l.queue.Backlog.Bytes(), l.backlogRoom(fresh), room)
+	backlog = min(l.queue.Backlog.Bytes(), l.backlogRoom(fresh, room), room)
 	return min(fresh, room-backlog), backlog
 }
 
-func (l *Leader) backlogRoom(fresh int) int {
-	share := (l.bytes - l.backlog + fresh) / shares
-	// No block could hold a transaction that is larger than the whole share, so the share is rounded up to one.
-	if next := l.queue.Backlog.NextBytes(); l.backlog == 0 && next > l.window/2/shares {
-		share = max(share, next)
+// backlogRoom is the backlog's share or, if that is more, what fresh transactions leave of some room.
+func (l *Leader) backlogRoom(fresh, room int) int {
+	return max(l.backlogShare(fresh, room)-l.backlog, min(l.lowWater-l.bytes, room)-fresh, 0)
+}
+
+// backlogShare is what a backlog may have of the block so far, whatever is fresh. A block that is too small to be shared
+// gives it a lump or nothing, by lot.
+func (l *Leader) backlogShare(fresh, room int) int {
+	share, lump, block := (l.bytes-l.backlog+fresh)/shares, 0, l.bytes+room
+	switch next := l.queue.Backlog.NextBytes(); {
+	case block-share < chain.MaxTxBytes:
+		// The largest fresh transaction would never fit beside the share.
+		share, lump = 0, block
+	case next > l.window/2/shares:
+		lump = next
 	}
-	return max(share-l.backlog, l.lowWater-l.bytes-fresh, 0)
+	if l.backlog == 0 && l.lot.Admits(lump, block/shares) {
+		return max(share, lump)
+	}
+	return share
 }
 
 // accrue lets out at least half of the window at once, and the rest at a rate that the leader's link sustains, until the last
@@ -206,7 +231,7 @@ func (l *Leader) accrue(m Moment, now time.Duration) {
 	if until > l.roomAt {
 		l.room, l.roomAt = l.room+int(time.Duration(m.Window)*(until-l.roomAt)/span), until
 	}
-	l.window, l.part = m.Window, min(max(m.Part, smallestPart), largestPart)
+	l.window, l.part, l.lot = m.Window, min(max(m.Part, smallestPart), largestPart), m.Lot
 	l.lowWater = int(time.Duration(m.Backlog) * max(period-max(m.Due-m.Delay-now, 0), 0) / period)
 	l.room = max(min(l.room, most, l.window-l.bytes), 0)
 }

@@ -156,3 +156,57 @@ func TestABlockThatIsBegunJustBeforeItIsDueIsOnePart(t *testing.T) {
 	require.Equal(t, spread.Last, cut.Haste)
 	require.Len(t, cut.Entries, 1)
 }
+
+// A crowd is so many transactions of one size and kind.
+type crowd struct {
+	count, size       int
+	isBacklog, isCalm bool
+}
+
+const thinTurns = 80
+
+// overThinTurns returns how many of each crowd are taken by late leaders with the least window, who all find the same crowds waiting.
+func overThinTurns(t *testing.T, crowds ...crowd) []int {
+	p, pool, crowdOf := pace.New(), mempool.New(64<<20, 0), map[*mempool.Entry]int{}
+	p.SetInterval(time.Second)
+	for i, c := range crowds {
+		for range c.count {
+			e := &mempool.Entry{Tx: &chain.Tx{Raw: make([]byte, c.size)}, Backlog: c.isBacklog}
+			if c.isCalm {
+				e.Guard.Expiry = chain.Time(0).Add(chain.Minute)
+			}
+			binary.BigEndian.PutUint32(e.ID[:], uint32(len(crowdOf)))
+			require.NoError(t, pool.Add(e, mempool.Ledger{Saved: func(chain.TxID) bool { return false }}))
+			crowdOf[e] = i
+		}
+	}
+	taken := make([]int, len(crowds))
+	for turn := range uint64(thinTurns) {
+		m := Moment{Window: 2 * chain.MaxTxBytes, Backlog: 2 * chain.MaxTxBytes, Work: instant, Sending: instant, Lot: LotOf(turn)}
+		cut, _ := New(p, 0).Next(pool, m, new(pace.NewAlarm(0)))
+		require.True(t, cut.Ends)
+		for _, e := range cut.Entries {
+			taken[crowdOf[e]]++
+		}
+	}
+	return taken
+}
+
+func TestALargeUrgentTransactionHasHalfOfThinBlocks(t *testing.T) {
+	taken := overThinTurns(t, crowd{count: 100, size: 400, isCalm: true}, crowd{count: 1, size: 16_000})
+	require.InDelta(t, thinTurns/2, taken[1], 2)
+}
+
+func TestABacklogOfLargeTransactionsHasAnEighthOfThinBlocks(t *testing.T) {
+	for _, fresh := range []int{5, 20, 100} {
+		taken := overThinTurns(t, crowd{count: fresh, size: 400}, crowd{count: 5, size: 16_000, isBacklog: true})
+		require.InDelta(t, thinTurns/shares, taken[1], 1)
+		require.GreaterOrEqual(t, taken[0], min(fresh, 40)*(thinTurns-taken[1]))
+	}
+}
+
+func TestABacklogOfSmallTransactionsLeavesMostThinBlocksToALargeOne(t *testing.T) {
+	taken := overThinTurns(t, crowd{count: 1, size: 16_000}, crowd{count: 100, size: 400, isBacklog: true})
+	require.InDelta(t, thinTurns-thinTurns/shares, taken[0], 1)
+	require.Equal(t, 40*(thinTurns-taken[0]), taken[1])
+}

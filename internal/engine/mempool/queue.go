@@ -129,7 +129,7 @@ func (q *Line) TakeOldest(room int) []*Entry {
 	for half := room / 2; room > half && q.NextBytes() <= room; q.entries = q.entries[1:] {
 		oldest, room, q.bytes = append(oldest, q.entries[0]), room-q.NextBytes(), q.bytes-q.NextBytes()
 	}
-	return append(oldest, q.TakeUrgent(room)...)
+	return append(oldest, q.TakeUrgent(room, RoundDown)...)
 }
 
 // OldestBetween gives every second place among taken entries to the oldest that has had none. So those keep their half of a

@@ -34,9 +34,21 @@ func (p *Pool) regrade(e *Entry) {
 	p.byClass.count(e, +1)
 }
 
+// A Lot is a number from 0 to 1, and says whether a share that is too small for an entry is rounded up to it.
+//
+// A thin link's blocks hold only one or two large entries. Always to round up would starve those outside the share, and
+// always to round down those within it. Lots that are spread evenly over the blocks keep the share on average.
+type Lot float64
+
+// RoundDown is the lot that never rounds up.
+const RoundDown Lot = 1
+
+// Admits reports whether a share is rounded up to a lump. The chance of that is the share divided by the lump.
+func (l Lot) Admits(lump, share int) bool { return float64(l)*float64(lump) <= float64(share) }
+
 // TakeUrgent is Take, but if not all fit, it gives up to half of the room to the urgent entries that expire first.
-// That half is rounded down. A thin link's parts hold only an entry or two, and the others would have none.
-func (q *Line) TakeUrgent(room int) []*Entry {
+// If the first alone is larger than that, it may leave room for no other, and so goes first with half of the lots.
+func (q *Line) TakeUrgent(room int, lot Lot) []*Entry {
 	if q.bytes <= room {
 		return q.Take(room)
 	}
@@ -48,7 +60,11 @@ func (q *Line) TakeUrgent(room int) []*Entry {
 	}
 	slices.SortStableFunc(urgent, func(a, b *Entry) int { return cmp.Compare(a.deadline, b.deadline) })
 	first := map[*Entry]bool{}
-	for half := room / 2; len(first) < len(urgent) && len(urgent[len(first)].Raw) <= room-half; {
+	others := room / 2
+	if len(urgent) > 0 && len(urgent[0].Raw) > room-others && lot.Admits(room, others) {
+		others = max(room-len(urgent[0].Raw), 0)
+	}
+	for len(first) < len(urgent) && len(urgent[len(first)].Raw) <= room-others {
 		e := urgent[len(first)]
 		first[e], room, q.bytes = true, room-len(e.Raw), q.bytes-len(e.Raw)
 	}

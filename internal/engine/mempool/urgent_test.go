@@ -21,10 +21,10 @@ func TestAFullBlockTakesWhatExpiresFirstButKeepsChainsInOrder(t *testing.T) {
 		require.NoError(t, b.add(e))
 	}
 	q.Fill(b.Pool)
-	taken := q.Fresh.TakeUrgent(10 * len(head.Raw))
+	taken := q.Fresh.TakeUrgent(10*len(head.Raw), RoundDown)
 	require.Contains(t, taken, last)
 	require.NotContains(t, taken, follower)
-	require.Len(t, q.Fresh.TakeUrgent(testCapacity), b.Len()-len(taken))
+	require.Len(t, q.Fresh.TakeUrgent(testCapacity, RoundDown), b.Len()-len(taken))
 }
 
 func TestUrgentEntriesLeaveTheOthersHalfOfASmallPart(t *testing.T) {
@@ -37,7 +37,7 @@ func TestUrgentEntriesLeaveTheOthersHalfOfASmallPart(t *testing.T) {
 			require.NoError(t, b.add(b.expiring(1, nil, now.Add(chain.Second))))
 		}
 		q.Fill(b.Pool)
-		taken := q.Fresh.TakeUrgent(entries * q.Fresh.NextBytes())
+		taken := q.Fresh.TakeUrgent(entries*q.Fresh.NextBytes(), RoundDown)
 		require.Len(t, taken, entries)
 		require.Len(t, slices.DeleteFunc(taken, func(e *Entry) bool { return !e.isUrgent }), entries/2)
 	}
@@ -50,7 +50,7 @@ func TestASmallPartTakesAnOlderEntryThoughItIsALittleLarger(t *testing.T) {
 	require.NoError(t, b.add(older))
 	require.NoError(t, b.add(newer))
 	q.Fill(b.Pool)
-	require.Equal(t, []*Entry{older}, q.Fresh.TakeUrgent(len(older.Raw)))
+	require.Equal(t, []*Entry{older}, q.Fresh.TakeUrgent(len(older.Raw), RoundDown))
 }
 
 func TestWhatIsNearItsExpiryIsNoBacklog(t *testing.T) {

@@ -93,7 +93,7 @@ func (p *Proposer) moment(h *height.Height, t ahead.Target, start time.Duration)
 	due := max(start, opensFrom)
 	moment := lead.Moment{
 		Due: due, Delay: due - start, OpenFrom: opensFrom, Work: p.Window.Work, Sending: p.Window.Sending, Part: t.Stream().PartBytes(),
-		Scarce: p.exhausted, Checking: p.Checker.HoldsFrom(due, p.appetite(h)),
+		Scarce: p.exhausted, Checking: p.Checker.HoldsFrom(due, p.appetite(h)), Lot: lead.LotOf(h.Turn),
 	}
 	if !p.makesOnlyEmptyBlocks(h) {
 		moment.Window = p.Window.BlockBytes(h.Failed, p.Uptime())
