@@ -71,6 +71,7 @@ func TestPaddingHoldsUpASharedLinkForLessThanANewNodesPatience(t *testing.T) {
 func TestPaddingDoesNotWidenOnALinkThatWasFullBeforeItWasTimed(t *testing.T) {
 	for late, want := range map[time.Duration]int{0: mostPadding, 2 * time.Second: leastPadding} {
 		r, largest := newRig(t), 0
+		r.network.queue = late
 		r.Pace.SetAnswerTimes(late, late)
 		r.Pace.SetAnswerTimes(0, 0)
 		for r.now = time.Second; r.now < time.Minute; r.now += time.Second / 4 {
@@ -81,6 +82,25 @@ func TestPaddingDoesNotWidenOnALinkThatWasFullBeforeItWasTimed(t *testing.T) {
 		}
 		require.Equal(t, want, largest)
 	}
+}
+
+// A busy machine holds up every answer a little, whatever the padding.
+func TestAQueueThatHasPassedDoesNotMakeAFastUplinkSeemSlow(t *testing.T) {
+	limitAfter := func(queue time.Duration) float64 {
+		r := newRig(t)
+		r.Pace.SetAnswerTimes(queue, queue)
+		r.Pace.SetAnswerTimes(0, 0)
+		for sentAt := time.Second; sentAt < time.Minute; sentAt += time.Second / 4 {
+			r.now = sentAt
+			for _, letter := range r.Time(nil) {
+				p := r.Peers.ByID(letter.To[0])
+				r.now = sentAt + r.Peers.RoundTrip(p) + 50*time.Millisecond
+				r.OnProbed(p, letter.Message.Probe.Number)
+			}
+		}
+		return r.uplink.limit
+	}
+	require.InEpsilon(t, limitAfter(0), limitAfter(2*time.Second), 0.01)
 }
 
 func TestPaddingGrowsUntilItShowsTheUplinksRate(t *testing.T) {
