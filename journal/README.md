@@ -304,7 +304,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [pre-upgrade-disk-signs-twice](bug-pre-upgrade-disk-signs-twice.md), [rebooted-close-below-saved-block](bug-rebooted-close-below-saved-block.md), [restored-host-lacks-first-state](bug-restored-host-lacks-first-state.md),
   [snapshot-after-moved-escapes-r10](bug-snapshot-after-moved-escapes-r10.md)
 - **Quick blocks, and slow links:**
-  [large-backlog-starves-fresh](bug-large-backlog-starves-fresh.md), [large-urgent-never-taken](bug-large-urgent-never-taken.md),
+  [early-queue-underrates-uplink](bug-early-queue-underrates-uplink.md), [large-backlog-starves-fresh](bug-large-backlog-starves-fresh.md), [large-urgent-never-taken](bug-large-urgent-never-taken.md),
   [burst-across-a-cut-waits](bug-burst-across-a-cut-waits.md), [flood-and-cut-regressions](bug-flood-and-cut-regressions.md), [frozen-named-after-a-minute](bug-frozen-named-after-a-minute.md),
   [stall-amid-stake-move-unreadable](bug-stall-amid-stake-move-unreadable.md), [starved-start-makes-no-block](bug-starved-start-makes-no-block.md),
   [backlog-passed-by-on-thin-links](bug-backlog-passed-by-on-thin-links.md), [newcomers-expire-accepted](bug-newcomers-expire-accepted.md),

@@ -31,6 +31,7 @@ In room for under four transactions, senders are ranked by how many they have, a
 No real processes were run for this bug.
 
 **Cost.** A part that holds only one transaction gives an urgent one no precedence. In a small block, one large transaction of a backlog can take more than an eighth.
+Both let accepted transactions expire, so [the urgent half](bug-large-urgent-never-taken.md) and [the eighth](bug-large-backlog-starves-fresh.md) are now rounded by lot.
 
 ## What is still open
 
