@@ -16,6 +16,7 @@ import (
 
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/internal/knownbug"
 )
 
 // A cannedNode gives every call one answer.
@@ -95,6 +96,18 @@ func TestOtherSmallAnswersAreNotGivenTheRoomOfAPage(t *testing.T) {
 			require.Equal(t, isRead, err == nil, "call %d: %v", i, err)
 		}
 	}
+}
+
+func TestNoAnswerButAPageIsGivenTheRoomOfAPage(t *testing.T) {
+	node := cannedNode{http.StatusOK, protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 32<<20))}.dial()
+	_, submission := node.Submit(t.Context(), new(harborv1.SubmitRequest))
+	_, preview := node.Simulate(t.Context(), new(harborv1.SimulateRequest))
+	_, milestone := node.GetMilestone(t.Context(), new(harborv1.GetMilestoneRequest))
+	knownbug.Expect(t, "short-answer-gets-room-of-a-page", func(t require.TestingT) {
+		for i, err := range []error{submission, preview, milestone} {
+			require.Error(t, err, "call %d", i)
+		}
+	})
 }
 
 func TestAStatusIsNotGivenTheRoomOfAPage(t *testing.T) {

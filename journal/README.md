@@ -288,6 +288,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
 - **Wrong clocks on a node:**
   [allowed-clock-halts-consumer](bug-allowed-clock-halts-consumer.md), [fast-clock-never-corrected](bug-fast-clock-never-corrected.md)
 - **Floods, and inputs without a bound:**
+  [short-answer-gets-room-of-a-page](bug-short-answer-gets-room-of-a-page.md),
   [answer-decodes-to-gigabytes](bug-answer-decodes-to-gigabytes.md), [api-error-echo-takes-memory](bug-api-error-echo-takes-memory.md), [api-large-frames-take-memory](bug-api-large-frames-take-memory.md),
   [api-metrics-held-by-four-calls](bug-api-metrics-held-by-four-calls.md), [free-undelegations-slow-everyone](bug-free-undelegations-slow-everyone.md), [handshake-flood-outruns-throttle](bug-handshake-flood-outruns-throttle.md),
   [padded-packets-fill-blocks](bug-padded-packets-fill-blocks.md)
@@ -302,6 +303,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [founders-snapshot-forks](bug-founders-snapshot-forks.md), [linked-backup-before-move-forks](bug-linked-backup-before-move-forks.md), [linked-backup-forks](bug-linked-backup-forks.md),
   [lost-block-and-reboot-waits-silently](bug-lost-block-and-reboot-waits-silently.md), [lost-block-not-named-while-one-is-down](bug-lost-block-not-named-while-one-is-down.md), [moved-clears-earlier-restore](bug-moved-clears-earlier-restore.md),
   [pre-upgrade-disk-signs-twice](bug-pre-upgrade-disk-signs-twice.md), [rebooted-close-below-saved-block](bug-rebooted-close-below-saved-block.md), [restored-host-lacks-first-state](bug-restored-host-lacks-first-state.md),
+  [restored-host-lacks-module](bug-restored-host-lacks-module.md),
   [snapshot-after-moved-escapes-r10](bug-snapshot-after-moved-escapes-r10.md)
 - **Quick blocks, and slow links:**
   [early-queue-underrates-uplink](bug-early-queue-underrates-uplink.md), [large-backlog-starves-fresh](bug-large-backlog-starves-fresh.md), [large-urgent-never-taken](bug-large-urgent-never-taken.md),

@@ -7,7 +7,7 @@ Found by an independent tester (a model). It came with [the trial of each new tr
 **Cause.** The trial ended the child after a second of processor time, before the table was built. The next child began again.
 
 **Fix.** A trial that overruns goes on in the background, for up to a minute, and admission does not wait for it. If it ends, that child makes the next trials, with its table.
-For 3 s the sender is told to send again, and after that it is refused. A transaction that overruns a fourth time in one child is slow each time, and is refused too. A node has one such overtime at once.
+For 3 s the sender is told to send again, and after that it is refused. A transaction that overruns a fourth time in one child is slow each time, and is refused too. A node had one such overtime at once, and [now has two](bug-runaway-undoes-set-up.md).
 
 | Tried or considered | Result |
 | --- | --- |
@@ -19,4 +19,4 @@ For 3 s the sender is told to send again, and after that it is refused. A transa
 
 **Cost.** An endless loop is refused after about 4 s instead of 1 s, and keeps one core of each node that it reached busy for a minute. A node has up to two more children.
 
-**Limits.** A set-up of over 4 s has its first transactions refused, and one of over a minute still never ends. A set-up that begins during another transaction's overtime must wait for a later try.
+**Limits.** A set-up of over 4 s has its first transactions refused, and one of over a minute still never ends.

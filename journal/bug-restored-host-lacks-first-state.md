@@ -13,7 +13,7 @@ Putting the provider's state in the network file would have left each consumer's
 
 **Cost.** No message is new. A peer of release 0.4.0 answers that it lacks the state. Chunks come one at a time, from one peer.
 
-**What is left.** By reading, a module still comes only from an API. A ledger's only validator has no other validator to ask. Both need `states/` and `modules/` from a backup.
+**What is left.** A module [still comes only from an API](bug-restored-host-lacks-module.md). A ledger's only validator has no other validator to ask. Both need `states/` and `modules/` from a backup.
 
 **A consumer's first state** still came only from an API, if the host had yet to learn of that ledger. Another tester (a model) showed it, and its script passes now that a launched ledger's start asks the peers too. No test in the project covers that call.
 

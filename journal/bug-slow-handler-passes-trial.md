@@ -17,3 +17,9 @@ The test's handler keeps about 1.4 threads busy, so each trial took 1.1 s, and t
 **Test.** `TestARehearsalThatEndsBeforeItsWatcherLooksIsJudgedAllTheSame` moves an injected clock, and fails without the fix. The test that failed in CI is unchanged.
 
 **Cost.** One more system call for each trial.
+
+**The same mistake elsewhere,** found by reading. The child asked for overtime after 3 s by its own clock, and the node killed it after 4 s by another.
+If both happened at once, an honest transaction was refused as a runaway. And with under a quarter of a core, a slow handler was always killed before its verdict.
+Now the child counts only processor time, and the node alone counts wall time, with a deadline on the pipes in place of the kill.
+Within the minute of an overtime, a sender is refused only once the child has reported a second of processor time, or 5 s without a read. `TestAChildThatGetsNoProcessorBlamesNoTransaction` freezes a child to show that.
+The cost is that the log has no stack for a handler that only waits, and one that waits over 3 s each time is always told to send again.

@@ -31,15 +31,20 @@ type Pool struct {
 	log  *slog.Logger
 	idle chan *process
 	// stage has the child for rehearsals, which keeps what handlers have set up.
-	stage    chan *process
-	overtime overtime
+	stage chan *process
+	// Anyone may ask for a preview, so those take no overtime from rehearsals.
+	overtime, previewsOvertime overtime
 	// logged holds faults, at most two for each operation.
 	logged sync.Map
 }
 
 // NewPool starts no process yet.
 func NewPool(log *slog.Logger) *Pool {
-	return &Pool{log: log, idle: make(chan *process, maxIdle), stage: make(chan *process, 1), overtime: overtime{sendersWait: sendersWait}}
+	idle, stage := make(chan *process, maxIdle), make(chan *process, 1)
+	return &Pool{
+		log: log, idle: idle, stage: stage,
+		overtime: overtime{sendersWait: sendersWait, home: stage}, previewsOvertime: overtime{sendersWait: sendersWait, home: idle},
+	}
 }
 
 // IsBuilders reports whether Enable has named an application.
@@ -58,20 +63,20 @@ func (p *Pool) ask(c call, state app.Reader) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	return p.askChild(child, p.idle, c, state)
+	answer, err := p.askChild(child, p.idle, c, state)
+	if errors.Is(err, ledger.ErrOvertime) {
+		p.previewsOvertime.begin(&straggler{child: child})
+	}
+	return answer, err
 }
 
 // askChild returns the child to idle or stops it. Only after ledger.ErrOvertime is it still the caller's.
 func (p *Pool) askChild(child *process, idle chan *process, c call, state app.Reader) (_ []byte, err error) {
 	// The state may panic, which leaves the child in the middle of a call.
 	var result *outcome
-	isInTime := func() bool { return true }
-	if c.Task == preview || c.Task == rehearse {
-		isInTime = child.killAfter(previewLimit)
-	}
 	defer func() {
-		if isSound := isInTime() && result != nil; !errors.Is(err, ledger.ErrOvertime) {
-			release(idle, child, isSound)
+		if !errors.Is(err, ledger.ErrOvertime) {
+			release(idle, child, result != nil)
 		}
 	}()
 	result, err = child.run(c, state, func(stack string) {

@@ -76,6 +76,11 @@ func newFixture(t testing.TB) fixture {
 	}
 	pool := NewPool(slog.Default())
 	t.Cleanup(func() {
+		for _, o := range []*overtime{&pool.overtime, &pool.previewsOvertime} {
+			o.mutex.Lock()
+			o.dismissFrom(0)
+			o.mutex.Unlock()
+		}
 		for len(pool.stage) > 0 {
 			(<-pool.stage).stop()
 		}

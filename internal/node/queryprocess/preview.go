@@ -18,11 +18,11 @@ import (
 // PreviewName stands for previews wherever queries go by their names. No query can have it.
 const PreviewName = "(preview)"
 
-// previewLimit ends a handler that loops, before the node would give up on it and refuse all other previews.
+// previewLimit ends the wait for a handler, before the node would give up on it and refuse all other previews.
 const previewLimit = 4 * time.Second
 
-// ErrTooSlow means that a preview was ended.
-var ErrTooSlow = fmt.Errorf("the transaction does not finish within %v, so either its handler loops or this node is too busy", previewLimit)
+// ErrTooSlow means that a preview was given up.
+var ErrTooSlow = fmt.Errorf("the transaction does not finish within %v, so its handler loops or is still setting itself up, or this node is too busy", previewLimit)
 
 // Preview is ledger.Preview, run where Answer would run a query.
 func (p *Pool) Preview(rules ledger.Rules, state app.Reader, setting ledger.Setting, raw []byte) (*harborv1.SimulateResponse, error) {

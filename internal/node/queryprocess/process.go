@@ -1,6 +1,7 @@
 package queryprocess
 
 import (
+	"bufio"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -21,7 +22,9 @@ type process struct {
 	calls, steps *os.File
 	to           *gob.Encoder
 	from         *gob.Decoder
-	trace        trace
+	// unread is what from reads, so that a wait can end between two steps.
+	unread *bufio.Reader
+	trace  trace
 	// overruns are the latest transactions for which the child had overtime.
 	overruns []chain.TxID
 }
@@ -34,7 +37,8 @@ func start() (*process, error) {
 	theirCalls, calls, callsErr := os.Pipe()
 	steps, theirSteps, stepsErr := os.Pipe()
 	defer closeAll(theirCalls, theirSteps)
-	p := &process{command: exec.Command(program, argument), calls: calls, steps: steps, to: gob.NewEncoder(calls), from: gob.NewDecoder(steps)}
+	p := &process{command: exec.Command(program, argument), calls: calls, steps: steps, to: gob.NewEncoder(calls), unread: bufio.NewReader(steps)}
+	p.from = gob.NewDecoder(p.unread)
 	p.command.Args[0], p.command.ExtraFiles = os.Args[0], []*os.File{theirCalls, theirSteps}
 	p.command.Stderr, p.command.WaitDelay = &p.trace, time.Second
 	if err = errors.Join(callsErr, stepsErr); err == nil {
@@ -58,6 +62,7 @@ func closeAll(pipes ...*os.File) {
 
 func (p *process) run(c call, state app.Reader, onStuck func(stack string)) (*outcome, error) {
 	p.trace.take()
+	p.setDeadline(c.Task.deadline())
 	if err := p.to.Encode(c); err != nil {
 		return nil, err
 	}
@@ -67,6 +72,9 @@ func (p *process) run(c call, state app.Reader, onStuck func(stack string)) (*ou
 // await serves a call's reads until its outcome. After ledger.ErrOvertime the call goes on, and may be awaited again.
 func (p *process) await(state app.Reader, onStuck func(stack string)) (_ *outcome, err error) {
 	for err == nil {
+		if _, err = p.unread.Peek(1); errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil, ledger.ErrOvertime
+		}
 		var s step
 		switch err = p.from.Decode(&s); {
 		case err != nil:
@@ -83,6 +91,9 @@ func (p *process) await(state app.Reader, onStuck func(stack string)) (_ *outcom
 	return nil, err
 }
 
+// hasOverrun tells a child's report that its processor time is used up from a deadline that has passed.
+func hasOverrun(err error) bool { return errors.Is(err, ledger.ErrOvertime) && Stack(err) != "" }
+
 func (r *read) from(state app.Reader) (e entry) {
 	if r.IsSeek {
 		e.Key, e.Value, e.Found = state.Seek(r.Prefix, r.Key)
@@ -92,9 +103,10 @@ func (r *read) from(state app.Reader) (e entry) {
 	return e
 }
 
-// killAfter returns a function that calls the kill off, and reports whether it was in time.
-func (p *process) killAfter(limit time.Duration) (isInTime func() bool) {
-	return time.AfterFunc(limit, func() { _ = p.command.Process.Kill() }).Stop
+// setDeadline ends a wait for the next step with ledger.ErrOvertime, and breaks off any other.
+func (p *process) setDeadline(deadline time.Time) {
+	// These fail only for a closed pipe, as its next use will.
+	_, _ = p.calls.SetDeadline(deadline), p.steps.SetDeadline(deadline)
 }
 
 // stop may be called twice. A child that is already exiting keeps its status.

@@ -16,6 +16,9 @@ import (
 // takes this long every time would make every validator miss its block.
 const rehearsalTime = time.Second
 
+// admissionsWait is the wall time after which a rehearsal that waits, or shares a busy processor, goes into overtime.
+const admissionsWait = 3 * time.Second
+
 // Takes implements ledger.Stage.
 func (*Pool) Takes(application *app.Application) bool { return IsBuilders(application) }
 
@@ -24,7 +27,7 @@ func (p *Pool) Rehearse(application *app.Application, state app.Reader, setting 
 	if verdict := p.overtime.verdictOn(tx.ID); verdict != nil {
 		return verdict
 	}
-	err := p.tryOut(call{Task: rehearse, Application: application.Name, Name: PreviewName, Request: tx.Raw, Setting: setting}, state, tx.ID)
+	err := p.tryOut(call{Task: rehearse, Application: application.Name, Name: PreviewName, Request: tx.Raw, Setting: setting}, state, tx)
 	switch {
 	case errors.Is(err, ErrCrashed):
 		// Any holder of an account can repeat it, so it is logged once.
@@ -43,28 +46,16 @@ func (p *Pool) Rehearse(application *app.Application, state app.Reader, setting 
 	return nil
 }
 
-func (p *Pool) tryOut(c call, state app.Reader, tx chain.TxID) error {
+func (p *Pool) tryOut(c call, state app.Reader, tx *chain.Tx) error {
 	child, err := take(p.stage)
 	if err != nil {
 		return err
 	}
 	c.MayOverrun = p.overtime.isAllowed(child, tx)
 	if _, err = p.askChild(child, p.stage, c, state); errors.Is(err, ledger.ErrOvertime) {
-		p.overtime.begin(child, tx, p.restage)
+		p.overtime.begin(&straggler{tx: tx.ID, sender: tx.Sender, child: child, isToBlame: hasOverrun(err)})
 	}
 	return err
-}
-
-// restage puts a child that has set itself up in the place of the one that stood in for it.
-func (p *Pool) restage(child *process) {
-	for {
-		select {
-		case p.stage <- child:
-			return
-		case other := <-p.stage:
-			other.stop()
-		}
-	}
 }
 
 // rehearse runs in the child.
@@ -79,23 +70,21 @@ func (c *call) rehearse(application *app.Application, state app.Reader) error {
 
 // watch runs in the child. Once a rehearsal has taken too long, it tells the node or ends the child.
 func (c *call) watch(n *node, used func() time.Duration) (stop func()) {
-	began, before, hasOverrun := time.Now(), used(), false
+	before, isOver := used(), false
 	look := func() {
-		switch isSlow := used()-before >= rehearsalTime; {
-		case hasOverrun:
-		// A set-up that waits, or shares a busy processor, must overrun before the node would kill it.
-		case c.MayOverrun && (isSlow || time.Since(began) >= previewLimit-rehearsalTime):
-			hasOverrun = true
-			n.send(step{OverrunAt: allStacks()})
-		case isSlow:
+		if isOver || used()-before < rehearsalTime {
+			return
+		}
+		if isOver = true; !c.MayOverrun {
 			fmt.Fprintf(os.Stderr, "the transaction does not end\n%s", allStacks())
 			os.Exit(1)
 		}
+		n.send(step{OverrunAt: allStacks()})
 	}
 	done, stopped := make(chan struct{}), make(chan struct{})
 	timer := time.AfterFunc(rehearsalTime, func() {
 		defer close(stopped)
-		for look(); !hasOverrun; look() {
+		for look(); !isOver; look() {
 			select {
 			case <-done:
 				return

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -57,15 +58,24 @@ var (
 	maze = &app.Application{Name: "maze", Version: 1, Operations: []app.AnyOperation{walk}}
 )
 
-func rehearsal(t testing.TB, p *Pool, into trap) func() error {
+func walkInto(t testing.TB, sender string, into trap) (app.Reader, ledger.Setting, *chain.Tx) {
 	draft := state.New().Draft()
-	require.NoError(t, app.Fund(draft, ledgertest.Address("alice"), 100))
+	require.NoError(t, app.Fund(draft, ledgertest.Address(sender), 100))
 	setting := ledger.Setting{Moment: moment, Terms: chain.Terms{Version: 1, Fee: 1}, LeaseEnd: chain.EndOfTime}
-	tx, err := chain.SignTx(moment.Network, ledgertest.Key("alice"), chain.TxBody{
+	tx, err := chain.SignTx(moment.Network, ledgertest.Key(sender), chain.TxBody{
 		Ledger: moment.Ledger, MaxFee: 1, Guard: chain.Guard{Expiry: moment.Time.Add(chain.Minute)}, Operations: []chain.Operation{walk.With(into)},
 	})
 	require.NoError(t, err)
-	return func() error {
+	return draft, setting, tx
+}
+
+func rehearsal(t testing.TB, p *Pool, into trap) func() error {
+	return rehearsalFor(t, p, "alice", into)
+}
+
+func rehearsalFor(t testing.TB, p *Pool, sender string, into trap) func() error {
+	draft, setting, tx := walkInto(t, sender, into)
+	return func() (err error) {
 		// A busy machine gives no verdict, nor does a child in overtime.
 		for began := time.Now(); time.Since(began) < 3*time.Minute; time.Sleep(20 * time.Millisecond) {
 			if err = p.Rehearse(maze, draft, setting, tx); err == nil || err == ledger.ErrRunaway { //nolint:errorlint // It is returned bare.
@@ -113,6 +123,55 @@ func TestASetUpThatOutlastsItsSendersWaitServesLaterTries(t *testing.T) {
 	f.overtime.sendersWait = 0
 	try := rehearsal(t, f.Pool, "waits")
 	require.Eventually(t, func() bool { return try() == nil }, 3*time.Minute, 100*time.Millisecond)
+}
+
+func TestRunawaysLeaveRoomForTheSetUpThatTheyUndo(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.overtime.sendersWait = 0
+	for _, sender := range []string{"bob", "carol"} {
+		require.ErrorIs(t, rehearsalFor(t, f.Pool, sender, "loop")(), ledger.ErrRunaway)
+	}
+	// The runaways stay late, however long the set-up takes here.
+	f.overtime.mutex.Lock()
+	f.overtime.sendersWait = setUpTime
+	for _, s := range f.overtime.stragglers {
+		s.began = s.began.Add(-setUpTime)
+	}
+	f.overtime.mutex.Unlock()
+	require.NoError(t, rehearsal(t, f.Pool, "builds a table")())
+}
+
+func TestAChildThatGetsNoProcessorBlamesNoTransaction(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.overtime.sendersWait = 0
+	child, err := start()
+	require.NoError(t, err)
+	require.NoError(t, child.command.Process.Signal(syscall.SIGSTOP))
+	f.stage <- child
+	draft, setting, tx := walkInto(t, "alice", "none")
+	for range 2 {
+		require.NotErrorIs(t, f.Rehearse(maze, draft, setting, tx), ledger.ErrRunaway)
+	}
+	_ = child.command.Process.Signal(syscall.SIGCONT) // A node that was itself held up has ended it.
+	require.NoError(t, rehearsal(t, f.Pool, "none")())
+}
+
+func TestASetUpThatOutlastsAPreviewServesLaterOnes(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	draft, setting, tx := walkInto(t, "alice", "waits")
+	require.Eventually(t, func() bool {
+		f.previewsOvertime.mutex.Lock()
+		isSettingUp := len(f.previewsOvertime.stragglers) > 0
+		f.previewsOvertime.mutex.Unlock()
+		if isSettingUp {
+			return false
+		}
+		response, err := f.Preview(ledger.Rules{Application: maze}, draft, setting, tx.Raw)
+		return err == nil && response.Refusal == ""
+	}, 3*time.Minute, 100*time.Millisecond)
 }
 
 func BenchmarkARehearsal(b *testing.B) {

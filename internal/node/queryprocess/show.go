@@ -75,6 +75,18 @@ const (
 	rehearse
 )
 
+// deadline is when the node stops waiting for a task that starts now. It is zero for those that get no overtime.
+func (t task) deadline() time.Time {
+	switch t {
+	case preview:
+		return time.Now().Add(previewLimit)
+	case rehearse:
+		return time.Now().Add(admissionsWait)
+	default:
+		return time.Time{}
+	}
+}
+
 func (c *call) perform(application *app.Application, state app.Reader) ([]byte, error) {
 	switch c.Task {
 	case showArguments:
