@@ -520,6 +520,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
 - **Modules and arguments:**
   [long-set-up-never-previews](bug-long-set-up-never-previews.md), [runaway-undoes-set-up](bug-runaway-undoes-set-up.md),
   [lazy-table-refused-for-ever](bug-lazy-table-refused-for-ever.md), [slow-handler-passes-trial](bug-slow-handler-passes-trial.md),
+  [busy-node-repeats-crashing-trial](bug-busy-node-repeats-crashing-trial.md),
   [module-named-guard-outgrows-limit](bug-module-named-guard-outgrows-limit.md),
   [costly-sender-shuts-out-others](bug-costly-sender-shuts-out-others.md), [module-standstill-says-not-frozen](bug-module-standstill-says-not-frozen.md), [old-module-stops-at-rules-6](bug-old-module-stops-at-rules-6.md),
   [borrowed-collection-shares-keys](bug-borrowed-collection-shares-keys.md), [custom-string-signs-two-ways](bug-custom-string-signs-two-ways.md), [damaged-module-stays-damaged](bug-damaged-module-stays-damaged.md),

@@ -86,6 +86,12 @@ func (o *overtime) verdictOn(tx chain.TxID) error {
 	return nil
 }
 
+func (o *overtime) condemn(tx chain.TxID) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.failed = tx
+}
+
 // begin takes over a child that has overrun, or stops it if there is no room.
 func (o *overtime) begin(s *straggler) {
 	o.mutex.Lock()

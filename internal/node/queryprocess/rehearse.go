@@ -54,6 +54,9 @@ func (p *Pool) tryOut(c call, state app.Reader, tx *chain.Tx) error {
 	c.MayOverrun = p.overtime.isAllowed(child, tx)
 	if _, err = p.askChild(child, p.stage, c, state); errors.Is(err, ledger.ErrOvertime) {
 		p.overtime.begin(&straggler{tx: tx.ID, sender: tx.Sender, child: child, isToBlame: hasOverrun(err)})
+	} else if errors.Is(err, ErrCrashed) && c.MayOverrun {
+		// On a busy machine the sender has hung up by now, and asks again. A child that may not overrun also exits for a set-up.
+		p.overtime.condemn(tx.ID)
 	}
 	return err
 }

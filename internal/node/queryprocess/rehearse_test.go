@@ -94,6 +94,15 @@ func TestARehearsalFindsARunawayInEachPieceOfAnOperation(t *testing.T) {
 	}
 }
 
+func TestATransactionThatCrashedItsChildIsRefusedAgainWithoutATrial(t *testing.T) {
+	f := newFixture(t)
+	crash := rehearsal(t, f.Pool, "check")
+	require.ErrorIs(t, crash(), ledger.ErrRunaway)
+	require.NoError(t, rehearsal(t, f.Pool, "none")())
+	require.ErrorIs(t, crash(), ledger.ErrRunaway)
+	require.Len(t, f.stage, 1)
+}
+
 func TestAHandlerMaySetItselfUpOnFirstUseButNotBeSlowEachTime(t *testing.T) {
 	for setUp, want := range map[trap]error{"builds a table": nil, "waits": nil, "slow": ledger.ErrRunaway} {
 		t.Run(string(setUp), func(t *testing.T) {
