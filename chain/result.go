@@ -20,10 +20,14 @@ type Result struct {
 	Events  []Event `json:"events"`
 }
 
+// failureAt is where an encoded result has the length of its failure, which is short enough to take one byte.
+const failureAt = len(TxID{})
+
+// IsFailure reports whether an encoded result has a failure, without decoding it.
+func IsFailure(encoded []byte) bool { return len(encoded) > failureAt && encoded[failureAt] > 0 }
+
 // CountEvents returns the number of events in an encoded result without decoding them, or 0 if it is none.
 func CountEvents(encoded []byte) uint32 {
-	// The failure is short enough for its length to take one byte.
-	const failureAt = len(TxID{})
 	if len(encoded) <= failureAt {
 		return 0
 	}

@@ -14,7 +14,18 @@ Timing idle links was not chosen. It costs padding for ever, and a link can beco
 The tester's script then passed in one run: 3,108 were accepted, and all of a sample of 400 were saved. But the pools emptied with only about 5 s to spare. With half that floor they took nearly as long.
 
 **What is still open.** Shares, credit and blocks still go by the old offer. So the first rounds are far too large, and fail one after another. In the simulator, where downlinks are slowed too, the first block took 13 to 30 s
-with a floor half as large again, and much of the burst expired. Untried: letting shares and blocks start slowly too, and shrinking a block further after its second failure.
+with a floor half as large again, and much of the burst expired.
+
+Two more cures were tried in that simulation, and neither was kept.
+
+| Cure | Seeds in which some expire | Most that expire |
+| --- | --- | --- |
+| None | 3 of 6 | 1,766 of 3,150 |
+| After a failed round, a block holds at most 256 KiB, or twice what blocks have lately carried | 12 of 12 | 2,234 of 3,150 |
+| Every block, and the shares with it, start at 512 KiB and at most double | 10 of 12 | 392 of about 2,180 |
+
+With the first, rounds failed even with blocks of 170 KB. With the second, heights still took up to nine rounds, and two tests of fast paths failed since sound ledgers refused more.
+So a block's size is not the only cause. We suspect that each new round's leader is sent its share again while the earlier ones still fill the links, but did not trace that. Left to try: forward less after each failed round.
 
 **Cost.** The first block of a burst on a quiet ledger is smaller. With a minute to live, one node of four takes about 13,000 payments at once, and one of 150 about 370. Each block that saves them opens the door further, and clients send the rest again.
 

@@ -15,4 +15,4 @@ That holds at a leader, at a node that adopts it from a member, and after each b
 
 **Cost.** If a later transaction succeeds where the first fails, or a block runs them in another order, some that the leader has checked may lack their fee. A sender could already cause that with an operation that does not say what it spends.
 
-**Tests.** `TestAcceptedBidsThatTheFundsCoverOnlySinglyAreSavedTogether` and `TestBidsThatWaitForTheirSendersFundsLeashOthersOnlyBriefly` failed before. [One case remains](bug-small-bids-outlast-their-life.md).
+**Tests.** `TestAcceptedBidsThatTheFundsCoverOnlySinglyAreSavedTogether` and `TestBidsThatWaitForTheirSendersFundsLeashOthersOnlyBriefly` failed before. [One more case](bug-small-bids-outlast-their-life.md) was fixed later.

@@ -15,7 +15,6 @@ import (
 	"harbor/internal/crosschain/consumer"
 	"harbor/internal/engine"
 	"harbor/internal/genesis/firststate"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
@@ -236,12 +235,14 @@ func TestAcceptedBidsThatTheFundsCoverOnlySinglyAreSavedTogether(t *testing.T) {
 
 func TestBidsThatWaitForTheirSendersFundsLeashOthersOnlyBriefly(t *testing.T) {
 	c, entry := outbid(t, 400, 19, 400)
+	// Leaders would soon save them all.
+	c.loses = func(l letter, m *wire.Message) bool { return l.from == entry.index && m.Forward != nil }
 	c.reach(8)
 	require.Positive(t, entry.Status().PoolTxs)
 	entry.take(c.signedBy("alice", 300, paying(1))...)
 }
 
-// The funds are exactly the fees, and each amount is a small multiple of one. So the amounts that a leader allows for leave next to nothing for more fees.
+// The funds are exactly the fees, and each amount is a small multiple of one. So the amounts, if a leader kept allowing for them, would leave next to nothing for more fees.
 func TestAcceptedBidsAreSavedThoughTheFundsBarelyPayTheirFees(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs 6,000 transactions for 60 blocks")
@@ -252,5 +253,5 @@ func TestAcceptedBidsAreSavedThoughTheFundsBarelyPayTheirFees(t *testing.T) {
 	for height := uint64(5); height <= 66; height++ {
 		saved += c.txsIn(height)
 	}
-	knownbug.Expect(t, "small-bids-outlast-their-life", func(t require.TestingT) { require.Equal(t, count, saved) })
+	require.Equal(t, count, saved)
 }

@@ -110,6 +110,7 @@ func (in *Pools) Stranded() bool { return in.passedOver > 1 }
 // OnFinal takes the saved block of h, which held so many bytes of this node's, and in whose round the node may have taken
 // part. If it went by without the node's transactions, or the node had to fetch it, its carrier is changed.
 func (in *Pools) OnFinal(h *height.Height, executed *ledger.Executed, savedBytes int, tookPart bool) {
+	in.Offers.NoteFailures(in.failedIn(executed), h.Turn)
 	body := executed.Block.Body
 	block := flow.Outcome{Bytes: len(body) - chain.TxsOffset(body, executed.Body.Txs), Saved: savedBytes, Spare: chain.MaxBlockTxBytes}
 	block.Bytes, block.Saved = block.Bytes+in.turn.Bytes, block.Saved+in.turn.Saved
@@ -141,6 +142,18 @@ func (in *Pools) OnFinal(h *height.Height, executed *ledger.Executed, savedBytes
 		block.Took = max(in.Uptime()-h.RoundStart()-h.Leeway, 0)
 	}
 	in.Allow(block)
+}
+
+func (in *Pools) failedIn(executed *ledger.Executed) (failed []*chain.Tx) {
+	for i, raw := range executed.Body.Txs {
+		if !chain.IsFailure(executed.Results[i]) {
+			continue
+		}
+		if tx, err := chain.ParseTx(in.Domain.Network, raw); err == nil {
+			failed = append(failed, tx)
+		}
+	}
+	return failed
 }
 
 const (

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"errors"
+	"maps"
 
 	"harbor/chain"
 	"harbor/internal/ledger"
@@ -24,13 +25,29 @@ type FeeOf func(*chain.Tx) uint64
 
 // claim returns what a transaction takes of a balance of which some is pledged, and whether the rest covers that.
 // A door can refuse it, but once accepted it must be saved. It then needs only its fee: if those before it spend what they say, it fails.
-func claim(pledged uint64, e *Entry, isAccepted bool, feeOf FeeOf) (amount uint64, isCovered bool) {
+func (p *Pool) claim(pledged uint64, e *Entry, isAccepted bool, feeOf FeeOf) (amount uint64, isCovered bool) {
 	next := e.Pledge
-	if isAccepted && !covers(pledged, next) {
+	if isAccepted && (!covers(pledged, next) || next.Amount > 0 && p.isFailing(e)) {
 		// A waived fee counts as 1, as it does in its pledge.
 		next.Amount = max(feeOf(e.Tx), 1)
 	}
 	return next.Amount, covers(pledged, next)
+}
+
+// NoteFailures takes the transactions that have failed in a block of some turn. Through the next turn, their senders' others
+// claim only fees. Amounts that are set aside, and then not spent, could otherwise leave room for only a few in every block.
+func (p *Pool) NoteFailures(failed []*chain.Tx, turn uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	maps.DeleteFunc(p.failedIn, func(_ chain.Address, then uint64) bool { return then+1 < turn })
+	for _, tx := range failed {
+		p.failedIn[tx.Purse()] = turn
+	}
+}
+
+func (p *Pool) isFailing(e *Entry) bool {
+	_, hasFailed := p.failedIn[e.Purse()]
+	return hasFailed
 }
 
 func (p pledges) of(e *Entry) uint64 {

@@ -107,6 +107,8 @@ type Pool struct {
 	orphans orphans
 	pledges pledges
 	leash   leash
+	// failedIn has the turn in which a purse has lately had a transaction fail.
+	failedIn map[chain.Address]uint64
 }
 
 // A room is a list of entries with the bytes that each owner has in it.
@@ -129,7 +131,7 @@ func New(capacity, floor int) *Pool {
 	return &Pool{
 		byID: map[chain.TxID]*Entry{}, waiting: map[chain.TxID][]*Entry{}, pledges: pledges{}, floor: floor, limits: Limits{Bytes: capacity, Backlog: capacity},
 		ready:  room{capacity: capacity, byOwner: map[Owner]int{}},
-		parked: room{capacity: capacity / 4, byOwner: map[Owner]int{}},
+		parked: room{capacity: capacity / 4, byOwner: map[Owner]int{}}, failedIn: map[chain.Address]uint64{},
 	}
 }
 
@@ -249,7 +251,7 @@ func (p *Pool) Add(e *Entry, final Ledger) error {
 	}
 	p.now = final.Time
 	isReady, err := p.judge(e, final)
-	amount, isCovered := claim(p.pledges.of(e), e, p.isAccepted(e.Origin), final.FeeOf)
+	amount, isCovered := p.claim(p.pledges.of(e), e, p.isAccepted(e.Origin), final.FeeOf)
 	switch {
 	case err != nil:
 	case !isCovered:
@@ -298,7 +300,7 @@ func (p *Pool) Sweep(final Ledger, stands func(*Entry) bool, left func(e *Entry,
 		stays := !e.saved && p.mayBeSaved(e, final, stands)
 		amount, isCovered := uint64(0), false
 		if stays {
-			amount, isCovered = claim(p.pledges.of(e), e, true, final.FeeOf)
+			amount, isCovered = p.claim(p.pledges.of(e), e, true, final.FeeOf)
 		}
 		if !e.saved && !isCovered && e.place != 0 && !e.wasted {
 			e.wasted = true

@@ -54,7 +54,7 @@ func (t *Tab) Pledge(tx *chain.Tx, pledge ledger.Pledge, feeOf FeeOf) error {
 	t.pool.mutex.RLock()
 	defer t.pool.mutex.RUnlock()
 	e := Entry{Tx: tx, Pledge: pledge}
-	amount, isCovered := claim(t.pool.pledges.of(&e)+t.pledges.of(&e), &e, t.pool.isAccepted(t.Origin), feeOf)
+	amount, isCovered := t.pool.claim(t.pool.pledges.of(&e)+t.pledges.of(&e), &e, t.pool.isAccepted(t.Origin), feeOf)
 	if !isCovered {
 		return ErrPledged
 	}
