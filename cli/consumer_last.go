@@ -35,11 +35,8 @@ func (p *program) hostOf(validator string) (home.Home, *supervisor.Config) {
 func ownNode(ctx context.Context, h home.Home, config *supervisor.Config, genesis *chain.Genesis) supervisor.Node {
 	ctx, cancel := context.WithTimeout(ctx, statusWithin)
 	defer cancel()
-	nodes, _ := supervisor.Control{Home: h}.Nodes(ctx)
-	for _, node := range nodes {
-		if node.LedgerID == genesis.Ledger && node.PID != 0 {
-			return node
-		}
+	if node, _ := (supervisor.Control{Home: h}).Node(ctx, genesis.Ledger); node != nil && node.PID != 0 {
+		return *node
 	}
 	return config.Node(h, genesis)
 }

@@ -161,12 +161,9 @@ func (r *records) namedLedgers(names []string) (chosen []*chain.Genesis, _ error
 
 // newestBlock asks a ledger's node, or reads its log if that is not running.
 func (h *host) newestBlock(ctx context.Context, genesis *chain.Genesis) (uint64, error) {
-	if status, err := h.control().Status(ctx); err == nil {
-		for _, node := range status.Nodes {
-			if node.LedgerID == genesis.Ledger && node.Report != nil {
-				return node.Report.Height, nil
-			}
-		}
+	status, _ := h.control().Status(ctx)
+	if node := status.NodeOf(genesis.Ledger); node != nil && node.Report != nil {
+		return node.Report.Height, nil
 	}
 	return h.Signed(h.Home, genesis).NewestBlock()
 }
@@ -174,11 +171,11 @@ func (h *host) newestBlock(ctx context.Context, genesis *chain.Genesis) (uint64,
 // changeRecord holds a node that is running meanwhile, since its signer has the record to itself.
 func (h *host) changeRecord(ctx context.Context, record signed.Ledger, change func(signed.Ledger) error) error {
 	id := record.Genesis.Ledger
-	nodes, err := h.control().Nodes(ctx)
+	node, err := h.control().Node(ctx, id)
 	if err != nil && !errors.Is(err, supervisor.ErrNotRunning) {
 		return err
 	}
-	if !slices.ContainsFunc(nodes, func(node supervisor.Node) bool { return node.LedgerID == id && !node.Held }) {
+	if node == nil || node.Held {
 		return change(record)
 	}
 	ledger := fmt.Sprint(uint64(id))

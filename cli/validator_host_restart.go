@@ -79,7 +79,7 @@ func isLatecomer(status *supervisor.Status) bool {
 // mayBeReplaced is false if a planned restart does that in its own time. And a supervisor of 0.4 does not pass its holds on.
 func mayBeReplaced(status *supervisor.Status) bool {
 	planned := status.Restart != nil && status.Restart.Failure == ""
-	return !planned && !slices.ContainsFunc(status.Nodes, func(n supervisor.Node) bool { return n.Held })
+	return !planned && !slices.ContainsFunc(status.AllNodes(), func(n supervisor.Node) bool { return n.Held })
 }
 
 func planRestart(ctx context.Context, control supervisor.Control, text string) error {

@@ -72,6 +72,9 @@ func TestANewHostServesARetiredLedgerThatHasNeitherItsSlotNorItsProgram(t *testi
 		return err == nil && sh.parse(shown)["status"] == "succeeded"
 	})
 	require.Equal(t, owed, user.balance(bob, "quill"))
+
+	shell{t, host}.run("validator moved --forget 1 --force")
+	sh.await("the node whose record was changed runs again", func() bool { return lodges("v1") })
 }
 
 func TestALeaverStaysUntilAValidatorInTheSetHasARetiredLedger(t *testing.T) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"harbor/internal/host/home"
 	"harbor/internal/host/remotesigner"
 	"harbor/internal/host/signerhost"
+	"harbor/internal/host/signingkeys"
 	"harbor/internal/host/supervisor"
 )
 
@@ -187,6 +189,19 @@ func TestALedgerOnAHostOfItsOwnIsLaunchedRelayedAndClosed(t *testing.T) {
 	eventually(t, "the signer has no gauge of the retired ledger, though its host is connected", func() bool {
 		page := get("http://" + signer.Metrics + "/metrics")
 		return strings.Contains(page, `record_lost{ledger="provider"}`) && !strings.Contains(page, `record_lost{ledger="mint"}`)
+	})
+
+	s.run("harbor validator rotate-key v0")
+	old, next := signingkeys.Path(devnet.SignerHome(s.home, "v0"), 1), signingkeys.Path(devnet.SignerHome(s.home, "v0"), 2)
+	exists := func(path string) bool { _, err := os.Stat(path); return err == nil }
+	eventually(t, "the key on which mint ended stays destroyed", func() bool {
+		require.NoError(t, os.RemoveAll(old))
+		// Once the key in use has come back twice, the signer has been through all its keys.
+		for range 2 {
+			require.NoError(t, os.Remove(next))
+			eventually(t, "the key in use is written back", func() bool { return exists(next) })
+		}
+		return !exists(old)
 	})
 }
 

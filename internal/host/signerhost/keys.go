@@ -57,8 +57,23 @@ func (k *keyring) mend(log *slog.Logger) {
 
 func (k *keyring) isSpent(key chain.PublicKey) bool {
 	ledgers, err := Recorded(k.home)
-	mayNeed := func(genesis *chain.Genesis) bool { return signer.MayNeed(signed.Folder(k.home, genesis.Ledger), key) }
+	mayNeed := func(genesis *chain.Genesis) bool {
+		return signer.MayNeed(signed.Folder(k.home, genesis.Ledger), key) && !k.hasEnded(genesis.Ledger)
+	}
 	return key != k.private()[0].Public() && err == nil && !slices.ContainsFunc(ledgers, mayNeed) && k.checkUnpublished(key) == nil
+}
+
+// hasEnded reports whether the provider is seen to have settled a ledger's last block. Its record seats its last key for ever.
+func (k *keyring) hasEnded(ledger chain.LedgerID) (isSettled bool) {
+	if ledger == chain.ProviderID {
+		return false
+	}
+	err := inquiry.Ask(k.home, func(ctx context.Context, c *client.Client) error {
+		lineage, err := client.Query(ctx, c.Provider(), staking.LineageQuery, staking.LedgerRequest{ID: ledger})
+		isSettled = err == nil && (lineage.Value.End != nil || lineage.Value.Successor != nil)
+		return err
+	})
+	return err == nil && isSettled
 }
 
 func (k *keyring) private() []chain.PrivateKey { return *k.keys.Load() }

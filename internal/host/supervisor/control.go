@@ -124,6 +124,18 @@ type Status struct {
 // AllNodes returns the Nodes and then the Lodgers.
 func (s *Status) AllNodes() []Node { return slices.Concat(s.Nodes, s.Lodgers) }
 
+// NodeOf returns a ledger's node, which may be a lodger, or nil. So it does for a nil Status.
+func (s *Status) NodeOf(id chain.LedgerID) *Node {
+	if s != nil {
+		for _, node := range s.AllNodes() {
+			if node.LedgerID == id {
+				return &node
+			}
+		}
+	}
+	return nil
+}
+
 // A Control gives orders to the supervisor of one home. Where a method takes ledgers' names, none
 // means all. What it sets outlives a node's restart, but not the supervisor's.
 type Control struct{ Home home.Home }
@@ -159,7 +171,13 @@ type controlAnswer struct {
 // controlClient keeps no connection open, and ignores any proxy in the environment.
 var controlClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
-// Nodes lists the nodes in order of ledger id, without asking them anything.
+// Node returns a ledger's node or nil, without asking it anything.
+func (c Control) Node(ctx context.Context, id chain.LedgerID) (*Node, error) {
+	status, err := c.call(ctx, "nodes", controlRequest{})
+	return status.NodeOf(id), err
+}
+
+// Nodes lists the nodes but for lodgers, in order of ledger id, without asking them anything.
 func (c Control) Nodes(ctx context.Context) ([]Node, error) {
 	status, err := c.call(ctx, "nodes", controlRequest{})
 	if err != nil {
