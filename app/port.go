@@ -93,7 +93,11 @@ func (r *Run) Confirm(c *Context, count uint64) {
 	c.changePort(func(bank *Context, port *Port) {
 		dropPastLoads(bank)
 		for ; port.Confirmed < min(count, port.Sent); port.Confirmed++ {
-			if t, _ := outgoing.Get(bank, port.Confirmed); t.Refusal != "" {
+			t, found := outgoing.Get(bank, port.Confirmed)
+			if found && c.retains() {
+				retained.Set(bank, port.Confirmed, t)
+			}
+			if t.Refusal != "" {
 				refusals.Delete(bank, TransferID{t.Origin, t.Number})
 			} else if !t.IsDecree(c.Rules) {
 				noteConfirmed(bank, &t)
@@ -170,6 +174,7 @@ func (c *Context) recordRefund(t *chain.Transfer) {
 	c.changePort(func(bank *Context, port *Port) {
 		refusals.Set(bank, TransferID{port.Currency, t.Number}, t.Refusal)
 		noteReturned(bank, t)
+		retainRefusal(bank, t)
 		spare := uint64(0)
 		if c.Rules >= chain.FairRules {
 			spare = spareRefunds

@@ -83,6 +83,10 @@ func (in *Inheritance) Add(key, value []byte) (err error) {
 	case is(outgoing.keySpace, 8):
 		in.outgoing++
 		_, err = codec.Decode[chain.Transfer](value)
+	case is(retained.keySpace, 8):
+		_, err = codec.Decode[chain.Transfer](value)
+	case is(retentionOf.keySpace, 0):
+		_, err = codec.Decode[retention](value)
 	case is(refusals.keySpace, 4+8):
 		_, err = codec.Decode[string](value)
 	case is(holdings.keySpace, len(chain.Address{})+4), is(newestFrom.keySpace, 4), is(loads.keySpace, 4+4+len(chain.Address{})),

@@ -36,6 +36,8 @@ type Dating struct {
 	Breaks []Break `max:"8"`
 	// PassedAt is about the other direction: when the reader last passed over used numbers of its own.
 	PassedAt chain.Time
+	// Retains is too. A program of an earlier release retains nothing, and its proofs do not show even that.
+	Retains bool
 }
 
 // Advance notes that a reader which had count transfers takes more, from the block of a time. sender is that block's

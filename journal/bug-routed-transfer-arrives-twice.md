@@ -22,4 +22,4 @@ So the provider [sets such a return aside](bug-passed-on-transfer-lost-after-sec
 **Cost.** A hash and a write for each transfer that a consumer takes from another, which was not measured.
 
 **What is left.** A destination on version 5 [keeps no such record](bug-older-reader-paid-twice.md). If the origin gives up a block too, an equal transfer [is taken for a repeat](bug-equal-transfer-taken-for-repeat.md).
-By reading, the funds also exist twice if the provider returns the second copy itself, as when the destination has been retired meanwhile. That is the loss of which `--force` warns.
+The origin may also [have read the lost block](bug-lost-passage-leaves-books-short.md), and the provider may [refuse the second copy itself](bug-delivered-transfer-refunded-too.md).

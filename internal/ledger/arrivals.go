@@ -120,6 +120,11 @@ func (b *Block) NoteTaken() {
 // Confirm forgets the first count transfers that the ledger sent, which the provider has taken.
 func (b *Block) Confirm(count uint64) { b.execution.run.Confirm(b.Context, count) }
 
+// Reconfirm comes before Confirm, with the time of the provider's block that has the count.
+func (b *Block) Reconfirm(count uint64, at chain.Time) {
+	b.execution.run.Reconfirm(b.Context, count, at)
+}
+
 // SkipTransfers raises the ledger's counts to those of blocks that were given up.
 func (b *Block) SkipTransfers(sent, received uint64) {
 	b.execution.run.SkipTransfers(b.Context, sent, received)

@@ -49,6 +49,24 @@ func skipOwnNumbers(b *ledger.Block) {
 	}
 }
 
+// mayBeRepeat reports whether a line may have had the origin's next transfer from a block that was given up. Either the origin
+// has read such a block, or the line has, and the origin has not been heard since. Only the line can tell, even if it is retired.
+func (h *hub) mayBeRepeat(from, to *line) bool {
+	if h.c.Rules < chain.GuardedRules || to.state != ledgers.Retiring && to.state != ledgers.Retired {
+		return false
+	}
+	own, _ := datings.Get(h.c, to.currency)
+	return from.Received <= h.confirmed || h.unheardSince != 0 && own.PassedAt >= h.unheardSince
+}
+
+// unheardSince returns the end of the provider's latest stall, if it has not seen a line's counts since, or else 0.
+func unheardSince(c *app.Context, currency chain.Asset) (since chain.Time) {
+	if c.Rules >= chain.GuardedRules {
+		since, _ = withheldSince.Get(c, currency)
+	}
+	return since
+}
+
 func withholdsFrom(v *app.View, reader chain.LedgerID) bool {
 	if v.Ledger != chain.ProviderID {
 		return app.WithheldSince(v) != 0
@@ -81,6 +99,9 @@ const withheldBytes = 24
 // It does not pass a transfer with a used number: the consumer could then no longer tell that from one which was taken.
 func (b *Batch) readWithheld(v *app.View, after uint64, lastTakenFrom chain.Time, room limit) {
 	b.readOn(after, &room, func(after uint64) (chain.Transfer, bool) {
+		if after < b.Confirmed {
+			return app.Retained(v, after)
+		}
 		if t, found := app.Offered(v, after); found {
 			return t, true
 		}
@@ -115,7 +136,7 @@ func rejoinConsumer(c *app.Context, batch *Batch) {
 	h := hub{c: c}
 	l := h.open(batch.Currency)
 	h.release(l, batch, since)
-	if len(batch.Transfers) == 0 && batch.Confirmed > l.Received {
+	if len(batch.Transfers) == 0 && !batch.IsCutShort && batch.Confirmed > l.Received {
 		l.Received = min(batch.Confirmed, l.Received+QueueRoom)
 		h.routeSkipped(l)
 	}

@@ -30,8 +30,9 @@ var (
 	earlyCounts  = app.NewMap[chain.Asset, uint64]("early-from")
 )
 
-func isEarlyReturn(v *app.View, t *chain.Transfer) bool {
-	if t.Refusal == "" || t.Origin == chain.ProviderID || v.Rules < chain.GuardedRules {
+// isEarlyReturn leaves out a line's own transfer, which it retains with a refusal once that has come back.
+func isEarlyReturn(v *app.View, line chain.Asset, t *chain.Transfer) bool {
+	if t.Refusal == "" || t.Origin == line || t.Origin == chain.ProviderID || v.Rules < chain.GuardedRules {
 		return false
 	}
 	if origin, _ := links.Get(v, t.Origin); t.Number <= origin.Received {
@@ -43,7 +44,7 @@ func isEarlyReturn(v *app.View, t *chain.Transfer) bool {
 
 // mustWait reports whether the provider stops reading a line at an early return, for which it has no room.
 func mustWait(v *app.View, line chain.Asset, t *chain.Transfer) bool {
-	if !isEarlyReturn(v, t) {
+	if !isEarlyReturn(v, line, t) {
 		return false
 	}
 	count, _ := earlyCounts.Get(v, line)
@@ -83,7 +84,7 @@ func (h *hub) takeRefusal(by *line, t chain.Transfer) string {
 	return t.Refusal
 }
 
-// routeSkipped passes on the early returns of the transfers that an origin no longer holds, since it read the lost block.
+// routeSkipped passes on the early returns of the transfers that an origin no longer holds, since it read several lost blocks.
 func (h *hub) routeSkipped(origin *line) {
 	var due []earlyKey
 	for key := range earlyReturns.KeysFrom(h.c, earlyKey{Origin: origin.currency, Number: origin.stored.Received + 1}) {

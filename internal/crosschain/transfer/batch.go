@@ -58,6 +58,8 @@ type Batch struct {
 	Rules uint32
 	// Transfers follow those that the receiver has taken.
 	Transfers []chain.Transfer
+	// IsCutShort means that the proof ends before they do, and that the sender may retain more.
+	IsCutShort bool
 }
 
 // readCounts and readTransfers are what a prover and a receiver both run, on a state and on its proof.
@@ -201,6 +203,7 @@ func Unpack(v *app.View, packet *chain.Packet) (*chain.Packet, *Batch, error) {
 	// A proof may end anywhere, since the receiver may have gone on while the relay fetched it.
 	place := placeOf(v, header.Ledger)
 	batch.readOffer(sender, place, fromQueue, batch.lastTakenBy(v))
+	batch.IsCutShort = proven.Err() != nil && batch.Dating != nil && batch.Dating.Retains
 	batch.readRules(proven, place)
 	batch.Time = header.Time
 	return log, batch, nil
@@ -216,6 +219,7 @@ var (
 
 // Accept takes a verified batch from the provider into a block. All of a block's batches start at the same transfer.
 func Accept(b *ledger.Block, batch *Batch) {
+	b.Reconfirm(batch.Received, batch.Time)
 	rejoinProvider(b, batch)
 	noteBacklog(b, batch)
 	before := b.Port().Confirmed

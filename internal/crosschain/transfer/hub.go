@@ -51,11 +51,11 @@ func IsNews(v *app.View, batch *Batch) bool {
 func Route(c *app.Context, batch *Batch) {
 	noteProof(c, batch.Currency)
 	noteRules(c, batch)
+	h := hub{c: c, confirmed: batch.Confirmed, unheardSince: unheardSince(c, batch.Currency)}
 	rejoinConsumer(c, batch)
 	if !IsNews(&c.View, batch) {
 		return
 	}
-	h := hub{c: c}
 	from := h.open(batch.Currency)
 	h.confirm(from, batch.Received)
 	for _, t := range batch.Transfers {
@@ -63,7 +63,7 @@ func Route(c *app.Context, batch *Batch) {
 			break
 		}
 		from.Received++
-		if isEarlyReturn(&c.View, &t) {
+		if isEarlyReturn(&c.View, from.currency, &t) {
 			h.setAside(from, earlyReturn{t, batch.Supply})
 		} else if !h.isVoidReturn(from, &t, batch) {
 			h.route(from, t, batch.Supply)
@@ -110,6 +110,9 @@ func routeOwn(b *ledger.Block) *Batch {
 type hub struct {
 	c     *app.Context
 	lines []*line
+	// These are about the batch's sender, for mayBeRepeat.
+	confirmed    uint64
+	unheardSince chain.Time
 }
 
 type line struct {
@@ -194,7 +197,7 @@ func (h *hub) route(from *line, t chain.Transfer, supply uint64) {
 	case refusal != "":
 		t.Refusal = refusal
 		h.deposit(from, &t)
-	case to.state != ledgers.Running || to == from:
+	case to.state != ledgers.Running && !h.mayBeRepeat(from, to) || to == from:
 		t.Refusal = app.FailureCode(ErrNoSuchLedger)
 		h.deposit(from, &t)
 	case to.isUnproven:
