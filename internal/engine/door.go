@@ -65,6 +65,9 @@ func (d *Door) PinHead() (*ledger.Head, *state.Version) { return d.machine.Load(
 // Pending reports whether a client's transaction waits in this node's pool.
 func (d *Door) Pending(id chain.TxID) bool { return d.clients.Has(id) }
 
+// Clients returns that pool, for those of its methods that any goroutine may call.
+func (d *Door) Clients() *mempool.Pool { return d.clients }
+
 // openSieve returns a sieve for what is at this node now. The caller closes its gate.
 func (d *Door) openSieve() verify.Sieve {
 	sieve := verify.Sieve{Gate: d.machine.Load().OpenGate(d.clock.Now())}

@@ -22,6 +22,9 @@ func (e *Engine) Admit(b *Batch) {
 	}
 }
 
+// Recall takes the transactions that the node accepted before its start. It comes before Start.
+func (e *Engine) Recall(raw [][]byte) { e.intake.Recall(raw) }
+
 // Stranded reports whether the node cannot get its clients' transactions saved.
 func (e *Engine) Stranded() bool { return e.intake.Stranded() }
 

@@ -9,7 +9,6 @@ import (
 	"harbor/app"
 	"harbor/apps/payments"
 	"harbor/chain"
-	"harbor/internal/knownbug"
 )
 
 func TestARestartedNodeSavesWhatItHadAccepted(t *testing.T) {
@@ -41,5 +40,5 @@ func TestARestartedNodeSavesWhatItHadAccepted(t *testing.T) {
 	require.Eventually(t, func() bool { return balance() < 1000 }, patience, poll)
 	height := n.Service().Status().Height
 	require.Eventually(t, func() bool { return n.Service().Status().Height >= height+2 }, patience, poll)
-	knownbug.Expect(t, "restart-forgets-accepted", func(t require.TestingT) { require.EqualValues(t, 1000-2, balance()) })
+	require.EqualValues(t, 1000-2, balance())
 }

@@ -17,6 +17,7 @@ import (
 	"harbor/internal/engine/trace"
 	"harbor/internal/engine/voting"
 	"harbor/internal/ledger"
+	"harbor/internal/node/accepted"
 	"harbor/internal/node/server"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/signer/shift"
@@ -37,6 +38,7 @@ type Node struct {
 	handlers *handlerWatch
 	trace    trace.Log
 	api      *server.Server
+	accepted *accepted.Log
 	indexing errgroup.Group
 	// ending writes to the folder, so Close waits for it.
 	ending sync.WaitGroup
@@ -199,6 +201,9 @@ func (n *Node) end(stopEngine func(*engine.Engine), closeEngine func(*engine.Eng
 	var errs []error
 	if n.api != nil {
 		errs = append(errs, n.api.Close())
+	}
+	if n.accepted != nil {
+		n.accepted.Close()
 	}
 	errs = append(errs, n.indexing.Wait())
 	n.ending.Wait()

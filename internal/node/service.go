@@ -89,6 +89,7 @@ func (s service) Submit(raw [][]byte, backlog bool, settle func(saved bool)) []e
 	}
 	batch.Settle = settle
 	s.with(func(e *engine.Engine) { e.Admit(batch) })
+	s.noteAccepted(batch.Admissions)
 	s.metrics.admitted(batch.Admissions)
 	return batch.Admissions
 }

@@ -19,6 +19,7 @@ import (
 
 // Forward sends the coming leaders what is due to go to them, deliveries included, and grants credit for this node's own turns.
 func (in *Pools) Forward(h *height.Height, alarm *pace.Alarm) {
+	in.poolRecalled()
 	switch {
 	case !in.forwarder.HasWork():
 	case h.Self < 0:

@@ -70,6 +70,8 @@ type Pools struct {
 	allowedAt time.Duration
 	// Until strainedUntil, the door goes by a ledger that has more to save than its blocks hold.
 	strainedUntil time.Duration
+	// recallsFrom is the next turn at which recalled transactions are tried.
+	recallsFrom uint64
 }
 
 // New returns empty pools, which need a call of Use.

@@ -81,7 +81,7 @@ const minWeight = 256
 
 func weight(tx *chain.Tx) int { return max(len(tx.Raw), minWeight) }
 
-// A Pool is a table of transactions by id. One goroutine changes it, and any may call Has and Holds, or use a Tab.
+// A Pool is a table of transactions by id. One goroutine changes it, and any may call Has, Holds, Find and All, or use a Tab.
 //
 // An entry is ready once the transaction that it names as After is saved or is ready itself, and ready
 // entries are kept in an order in which a block can run them. An owner may hold no more than is still
@@ -109,6 +109,8 @@ type Pool struct {
 	leash   leash
 	// failedIn has the turn in which a purse has lately had a transaction fail.
 	failedIn map[chain.Address]uint64
+
+	recalled recalled
 }
 
 // A room is a list of entries with the bytes that each owner has in it.
@@ -160,17 +162,11 @@ func (p *Pool) PartOf(owner Owner) float64 {
 }
 
 // Has reports whether a transaction is in the pool.
-func (p *Pool) Has(id chain.TxID) bool {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	return p.byID[id] != nil
-}
+func (p *Pool) Has(id chain.TxID) bool { return p.Find(id) != nil }
 
 // Holds is Has down to the signature, which an id does not cover.
 func (p *Pool) Holds(tx *chain.Tx) bool {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	held := p.byID[tx.ID]
+	held := p.Find(tx.ID)
 	return held != nil && bytes.Equal(held.Raw, tx.Raw)
 }
 
@@ -290,6 +286,7 @@ func (p *Pool) Sweep(final Ledger, stands func(*Entry) bool, left func(e *Entry,
 	defer p.mutex.Unlock()
 	p.now = final.Time
 	p.orphans.forget(final.Time)
+	p.recalled.drop(func(tx *chain.Tx) bool { return tx.Guard.Expiry <= final.Time || final.Saved(tx.ID) })
 	if len(p.pledges) > 0 {
 		p.pledges = pledges{}
 	}

@@ -37,6 +37,8 @@ type Sieve struct {
 	Origin  mempool.Origin
 	// IsFirst means that no validator has let the transactions in yet.
 	IsFirst bool
+	// IsRecall means that they are the pool's own recalled ones, and so no copies of what it holds.
+	IsRecall bool
 }
 
 // Screen parses transactions and sifts them. Each that stands keeps a copy of its bytes, and so not the message that brought it.
@@ -74,7 +76,7 @@ func (v *Verifier) turnAway(window []Candidate, raw [][]byte, s Sieve, pool *mem
 }
 
 func (s Sieve) isCopy(tx *chain.Tx, pool *mempool.Pool) bool {
-	return s.Gate.Saved(tx.ID) || pool.Holds(tx)
+	return s.Gate.Saved(tx.ID) || !s.IsRecall && pool.Holds(tx)
 }
 
 func (s Sieve) isTooLate(tx *chain.Tx) bool { return tx.Guard.Expiry < s.Soonest }
@@ -85,6 +87,7 @@ const siftedAtOnce = 64
 // Sift judges candidates for a pool. owner says against whom one counts there.
 func (s Sieve) Sift(candidates []Candidate, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner) {
 	tab := pool.OpenTab()
+	tab.Origin = s.Origin
 	for window := range slices.Chunk(candidates, siftedAtOnce) {
 		s.sift(window, pool, tab, owner)
 	}

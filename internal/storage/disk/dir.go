@@ -89,8 +89,10 @@ func (d *Dir) Open(name string) (File, error) {
 }
 
 // List returns the names of the files in order, without the lock and without folders.
-func (d *Dir) List() ([]string, error) {
-	entries, err := os.ReadDir(d.path)
+func (d *Dir) List() ([]string, error) { return listFiles(d.path) }
+
+func listFiles(folder string) ([]string, error) {
+	entries, err := os.ReadDir(folder)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,70 @@
+package mempool
+
+import (
+	"slices"
+
+	"harbor/chain"
+)
+
+// recalled is what a node accepted before its start. Its state may then be too old to judge them, and its pool may have less
+// room, so they wait apart. Has and Holds count them all along, since to refuse one and save it later would be a false answer.
+type recalled struct {
+	inOrder []*chain.Tx
+	byID    map[chain.TxID]*chain.Tx
+}
+
+func (r *recalled) drop(isOver func(*chain.Tx) bool) {
+	r.inOrder = slices.DeleteFunc(r.inOrder, func(tx *chain.Tx) bool {
+		if !isOver(tx) {
+			return false
+		}
+		delete(r.byID, tx.ID)
+		return true
+	})
+	if len(r.inOrder) == 0 {
+		*r = recalled{}
+	}
+}
+
+// Recall takes transactions whose signatures have been checked. They leave once saved or expired, or by DropRecalled.
+func (p *Pool) Recall(txs []*chain.Tx) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.recalled = recalled{byID: map[chain.TxID]*chain.Tx{}}
+	for _, tx := range txs {
+		if p.find(tx.ID) == nil {
+			p.recalled.inOrder, p.recalled.byID[tx.ID] = append(p.recalled.inOrder, tx), tx
+		}
+	}
+}
+
+// Recalled returns those that still wait apart. The result is valid until the pool changes.
+func (p *Pool) Recalled() []*chain.Tx { return p.recalled.inOrder }
+
+// DropRecalled ends the wait of those that have been added, or turned away for good.
+func (p *Pool) DropRecalled(ids map[chain.TxID]bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.recalled.drop(func(tx *chain.Tx) bool { return ids[tx.ID] })
+}
+
+// Find returns the transaction with an id, or nil.
+func (p *Pool) Find(id chain.TxID) *chain.Tx {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.find(id)
+}
+
+func (p *Pool) find(id chain.TxID) *chain.Tx {
+	if e := p.byID[id]; e != nil {
+		return e.Tx
+	}
+	return p.recalled.byID[id]
+}
+
+// All returns every transaction, the ready ones first.
+func (p *Pool) All() []*chain.Tx {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return slices.Concat(TxsOf(p.ready.entries), p.recalled.inOrder, TxsOf(p.Parked()))
+}

@@ -1,0 +1,123 @@
+package accepted
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/knownbug"
+	"harbor/internal/storage/disk/memdisk"
+)
+
+// A host is a pool with its log.
+type host struct {
+	disk    *memdisk.Disk
+	log     *Log
+	waiting []*chain.Tx
+	count   int
+}
+
+func newHost() *host {
+	h := &host{disk: memdisk.New()}
+	h.log, _ = Open(h.disk, slog.New(slog.DiscardHandler))
+	return h
+}
+
+func (h *host) All() []*chain.Tx { return h.waiting }
+
+func (h *host) Find(id chain.TxID) *chain.Tx {
+	if at := slices.IndexFunc(h.waiting, func(tx *chain.Tx) bool { return tx.ID == id }); at >= 0 {
+		return h.waiting[at]
+	}
+	return nil
+}
+
+func (h *host) accept() *chain.Tx {
+	h.count++
+	id := chain.TxID{byte(h.count), byte(h.count >> 8)}
+	tx := &chain.Tx{ID: id, Raw: bytes.Repeat(id[:], 32)}
+	h.waiting = append(h.waiting, tx)
+	h.log.Note(h, []chain.TxID{id})
+	return tx
+}
+
+func (h *host) refuseOldest() {
+	id := h.waiting[0].ID
+	h.waiting = h.waiting[1:]
+	h.log.Note(h, []chain.TxID{id})
+}
+
+func (h *host) recalled() [][]byte {
+	_, raw := Open(h.disk, slog.New(slog.DiscardHandler))
+	return raw
+}
+
+func TestTheLogStaysSmallAndKeepsWhatWaits(t *testing.T) {
+	h := newHost()
+	lasting := h.accept()
+	for range 1000 {
+		newest := h.accept()
+		if h.count%50 == 0 {
+			recalled := h.recalled()
+			require.Equal(t, [][]byte{lasting.Raw, newest.Raw}, [][]byte{recalled[0], recalled[len(recalled)-1]})
+		}
+		h.waiting = h.waiting[:1]
+		require.Less(t, h.disk.Used(), int64(slackBytes+8<<10))
+	}
+	require.Zero(t, h.disk.Flushes())
+}
+
+func TestWhatWasRefusedIsNotRecalled(t *testing.T) {
+	for name, fault := range map[string]func(*host){
+		"a sound disk": func(*host) {},
+		"a full disk":  func(h *host) { h.disk.SetCapacity(h.disk.Used()) },
+		"a restart":    func(h *host) { h.log, _ = Open(h.disk, slog.New(slog.DiscardHandler)) },
+	} {
+		h := newHost()
+		refused, kept := h.accept(), h.accept()
+		fault(h)
+		h.refuseOldest()
+		require.NotContains(t, h.recalled(), refused.Raw, name)
+		h.disk.SetCapacity(0)
+		newest := h.accept()
+		require.Equal(t, [][]byte{kept.Raw, newest.Raw}, h.recalled(), name)
+	}
+}
+
+func TestAKillAtAnyStepKeepsWhatWasAnswered(t *testing.T) {
+	for steps := range 6 {
+		h := newHost()
+		first := h.accept()
+		h.log, _ = Open(h.disk, slog.New(slog.DiscardHandler))
+		h.disk.FailAfter(steps)
+		h.accept()
+		require.Contains(t, h.recalled(), first.Raw)
+	}
+}
+
+func TestADamagedLogGivesItsSoundBeginning(t *testing.T) {
+	for seed := range uint64(200) {
+		h := newHost()
+		all := [][]byte{h.accept().Raw, h.accept().Raw, h.accept().Raw}
+		h.disk.Damage(rand.New(rand.NewPCG(seed, 0)))
+		recalled := h.recalled()
+		require.Less(t, len(recalled), len(all))
+		require.True(t, slices.EqualFunc(all[:len(recalled)], recalled, bytes.Equal))
+	}
+}
+
+func TestAPowerCutKeepsWhatWasAccepted(t *testing.T) {
+	kept := 0
+	for seed := range uint64(20) {
+		h := newHost()
+		h.accept()
+		h.disk.Crash(rand.New(rand.NewPCG(seed, 0)))
+		kept += len(h.recalled())
+	}
+	knownbug.Expect(t, "power-cut-forgets-accepted", func(t require.TestingT) { require.Equal(t, 20, kept) })
+}
