@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/host/supervisor/diskwatch"
 )
 
 const (
@@ -37,6 +38,7 @@ type runner struct {
 	delay  time.Duration
 	retry  *time.Timer
 	closed bool
+	share  diskwatch.Share
 
 	// mu is held only briefly, so that a listing never waits for a stop.
 	mu sync.Mutex
@@ -54,6 +56,8 @@ type runnerState struct {
 	looping bool
 	// waits means that the last start ended in errWaits.
 	waits bool
+	// lacksRoom means that it has used its share of a nearly full disk.
+	lacksRoom bool
 	// beforeFailedRoll is its report from before its last rolling restart, if it did not come back from that.
 	beforeFailedRoll *Report
 }
@@ -80,8 +84,7 @@ func (r *runner) release() error {
 	r.acting.Lock()
 	defer r.acting.Unlock()
 	r.change(func(s *runnerState) { s.held = false })
-	r.delay = 0
-	return r.start()
+	return r.startAfresh()
 }
 
 // errWaits is why a retired ledger's node has not started, if that is no fault. Only endWait tries again.
@@ -106,8 +109,7 @@ func (r *runner) restart() error {
 	r.acting.Lock()
 	defer r.acting.Unlock()
 	r.end(stopCleanly)
-	r.delay = 0
-	return r.start()
+	return r.startAfresh()
 }
 
 // close stops the node for good.
@@ -155,9 +157,15 @@ func (r *runner) end(how func(*process)) {
 	}
 }
 
+func (r *runner) startAfresh() error {
+	r.delay = 0
+	r.change(func(s *runnerState) { s.lacksRoom = false })
+	return r.start()
+}
+
 func (r *runner) start() error {
 	state := r.state()
-	if r.closed || state.held || r.isElsewhere() || state.process != nil && !state.process.ended() {
+	if r.closed || state.held || state.lacksRoom || r.isElsewhere() || state.process != nil && !state.process.ended() {
 		return nil
 	}
 	p, err := r.spawn(state.blocked)
