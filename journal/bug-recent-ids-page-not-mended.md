@@ -16,4 +16,9 @@
 
 **Still open.** The tester's script still shows a rebuild. A dump of its page showed why: on a lightly loaded ledger, the ids share a page with the ledger's own entries `room`, `rules` and `signers`.
 The log does not give those, and a node needs them before it can reach its peers. Mending that page takes a fetch before the engine starts, as for a first state, and that was not tried.
+
+A later try gave the start a copy of the ledger's own entries, 341 bytes with one validator, from which to make the page again beside the ids. It was a prototype in a test, and mended none of 12 cases:
+damage at `head`, `room`, `signers` or `next-signers`, with 0, 1 or 30 payments a block. In that small state the damaged page is the tree's top one. It stands for 61 to 163 KB, balances included, and names their pages,
+which neither such a copy nor a peer knows. So a fetch before the start would not do either. A cure must write that page twice at each checkpoint, which changes the files of every large state. That was not built.
+
 `TestADamagedPageWithTheValidatorSetIsLeftToPeers` is expected to fail. Pages that hold only ids were mended in tests, and not on real processes.
