@@ -69,3 +69,42 @@ func TestAReaderWithSlowNodesGetsTheEventsThatTheyHave(t *testing.T) {
 	}
 	require.Greater(t, reached, paid.Height)
 }
+
+func TestAHeaderWithoutSignaturesIsBelievedOnlyWhereAVoteEndedItsLedger(t *testing.T) {
+	for name, isVoted := range map[string]bool{"by a vote": true, "by closings": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newSuccession(t, chain.NewestRules)
+			earlier, paid := s.paidOn("quill", 1), s.paidOn("quill", 25)
+			s.Edit(func(n *ledgertest.Network) { n.Consumer("quill").Stopped = true })
+			s.retireQuill()
+			s.Edit(func(n *ledgertest.Network) {
+				require.Equal(t, paid.Height, n.Consumer("quill").Head().Height)
+				if isVoted {
+					n.VoteEnd("quill", paid.Height)
+				} else {
+					n.Close("quill")
+				}
+				n.Step()
+				require.NotNil(t, n.Consumer("quill").End())
+			})
+			s.Run()
+			stripping := s.Serve("quill")
+			stripping.Lie(func(answer proto.Message) {
+				if header, is := answer.(*harborv1.GetHeaderResponse); is {
+					header.Block.Certificate.Round, header.Block.Certificate.Signers, header.Block.Certificate.Signatures = 0, nil, nil
+				}
+			})
+			c := s.connect(s.freshProfile(), client.Options{})
+			quill := c.Open("quill", 1, 1).At(stripping.URL)
+			_, err := quill.Header(t.Context(), earlier.Height)
+			require.ErrorContains(t, err, "no signatures")
+			_, err = quill.Header(t.Context(), paid.Height)
+			require.Equal(t, isVoted, err == nil, err)
+
+			blank := *paid
+			blank.Certificate = new(chain.BlankCertificate(paid.Header))
+			err = c.VerifyReceipt(t.Context(), &blank)
+			require.Equal(t, isVoted, err == nil, err)
+		})
+	}
+}

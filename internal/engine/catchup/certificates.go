@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harbor/internal/engine/pace"
-	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
 	"harbor/light"
@@ -37,13 +36,13 @@ type pass struct {
 	hasLacked, wasWhole bool
 }
 
-func (s *Sync) keepCertificates(head *ledger.Head) error {
+func (s *Sync) keepCertificates() error {
 	p, a := &s.pass, &s.asker
 	if len(p.missing) == 0 && len(p.fetched) == 0 && a.now >= p.nextAt {
 		s.nextSegment()
 	}
 	if len(p.missing) > 0 {
-		s.askCertificates(head)
+		s.askCertificates()
 	}
 	if len(p.fetched) > 0 && (len(p.missing) == 0 || p.skip > 0) {
 		kept, err := s.config.Blocks.KeepCertificates(p.fetched)
@@ -83,7 +82,7 @@ func (s *Sync) nextSegment() {
 	}
 }
 
-func (s *Sync) askCertificates(head *ledger.Head) {
+func (s *Sync) askCertificates() {
 	p, a := &s.pass, &s.asker
 	var got *question
 	for i, link := range p.missing[:min(len(p.missing), certificateWindow)] {
@@ -98,7 +97,7 @@ func (s *Sync) askCertificates(head *ledger.Head) {
 	top := p.missing[0]
 	switch {
 	case got != nil:
-		record, err := recordOf(head.Domain, got.message.Block)
+		record, err := s.recordOf(got.message.Block)
 		if err != nil || record.Certificate.Block != top.Hash {
 			a.reject(got)
 			return
