@@ -73,10 +73,12 @@ type Operation[T any] struct {
 // saved as failed and changes nothing but the fee.
 func NewOperation[T any](kind string, apply func(*Context, T) error) *Operation[T] {
 	mustBeName(kind)
-	return &Operation[T]{
+	o := &Operation[T]{
 		home: declareHandler(kind), kind: kind, codec: codec.For[T](), apply: apply,
 		byPointer: reflect.TypeFor[T]().Kind() == reflect.Pointer, since: 1,
 	}
+	o.noteIfBuiltIn()
+	return o
 }
 
 func (o *Operation[T]) toMark() *Operation[T] {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,6 +87,10 @@ func (s *sending) signChecked(ctx context.Context, ledger *client.Ledger, key cl
 	operations := s.draft.Operations
 	go func() { verdict <- s.p.checkBuiltIn(checking, ledger, operations...) }()
 	tx, err := s.sign(ctx, ledger, key)
+	if errors.Is(err, client.ErrOtherForm) {
+		// The command's own check gives the advice that fits.
+		err = cmp.Or(<-verdict, err)
+	}
 	if err != nil {
 		return nil, false, err
 	}

@@ -52,6 +52,8 @@ type Client struct {
 	moved atomic.Pointer[nodes.Placement]
 	// currencies holds each ledger's own chain.Asset by its id. That never changes, so it is proven once.
 	currencies sync.Map
+	// fitting holds each kindOn whose form is the built-in one.
+	fitting sync.Map
 
 	mu      sync.Mutex
 	profile Profile

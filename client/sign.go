@@ -155,10 +155,14 @@ func (c *Client) isJustSigned(tx *chain.Tx) bool {
 	return isOwn && verify.Elapsed(at, time.Now()) < c.verifier.KeptFor()/2
 }
 
-// Sign signs a draft for this ledger. Without a MaxFee it allows for the ledger's present prices.
+// Sign signs a draft for this ledger. Without a MaxFee it allows for the ledger's present prices, and returns
+// ErrOtherForm for a built-in operation that the ledger would read differently. With a MaxFee it asks no node.
 func (l *Ledger) Sign(ctx context.Context, key Signer, draft Draft) (*chain.Tx, error) {
 	if draft.MaxFee == 0 {
 		status, err := l.PricedStatus(ctx)
+		if err == nil {
+			err = l.checkForms(ctx, status.Terms.Application, draft.Operations)
+		}
 		if err != nil {
 			return nil, l.blameRetirement(ctx, err)
 		}
