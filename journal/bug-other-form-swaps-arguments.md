@@ -29,4 +29,4 @@ Sessions could be made to allow it. But a signer must still know the ledger's ru
 Signers that guess differently also make different transactions of one row of a batch, and two homes pay a row once only because theirs are equal. That last point is reasoned, and was not run.
 Once no ledger is left on version 5, every signer could add it.
 
-**Tests.** `TestSignRefusesABuiltInOperationThatTheLedgerReadsInAnotherOrder` failed before. `TestALedgerRunsNoArgumentsThatWereWrittenForAnotherForm` is expected to fail.
+**Tests.** `TestSignRefusesABuiltInOperationThatTheLedgerReadsInAnotherOrder` failed before. The check also held on real processes, with a module whose `sell` takes the price first. `TestALedgerRunsNoArgumentsThatWereWrittenForAnotherForm` is expected to fail.
