@@ -10,12 +10,14 @@ The consumer takes it, and operators give up the releasing block by force. The p
 **Why the sender cannot tell.** Take two histories. In one, a block with a transfer is read and given up, a second transfer is withheld, and a plain stall follows. In the other, a plain stall comes first, that second transfer is withheld, and the blocks that release it are read and given up.
 The blocks that survive are the same in both, and so are the reader's counts. The first history needs the transfer sent, and the second needs it dropped. The reader's rules cannot change, since its blocks must replay.
 
-| Option, by reasoning only | Why not |
+| Option, by reasoning unless tried below | Why not |
 | --- | --- |
 | Drop the transfer | It is then lost in the first history. `--force` already warns that funds which the lost blocks sent may exist twice, and not of that |
 | Release nothing to a reader on version 5 | Any stall of 3 s would stop its transfers until it upgrades |
 | Note the counts in one block, and release in the next | It covers only the loss of a single block, and delays every release |
 | Refuse `--force` while a reader is on version 5 | The stopped ledger would have no way out |
+
+**The attempt.** We had the provider drop every withheld transfer whose place such a reader had counted. The test below passed. But in the first history a transfer of 7, which no lost block had held, was debited and never paid.
 
 **Until then.** Upgrade every ledger. Without `--force`, both commands refuse to give up a block that another ledger has read.
 
