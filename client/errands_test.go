@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
 )
@@ -32,12 +33,15 @@ type order struct {
 	Payee      chain.Address  `json:"payee"`
 	LifetimeMs int64          `json:"lifetime_ms"`
 	PatienceMs int64          `json:"patience_ms"`
+	// isUsual gives the Go client only its default patience.
+	isUsual bool
 }
 
 func newOrder(tr trial, profile client.Profile) order {
 	return order{
 		Errand: tr.errand, Profile: profile, Seed: fmt.Sprintf("%x", sha256.Sum256([]byte("alice"))), Payee: bob,
 		LifetimeMs: cmp.Or(tr.lifetime, time.Minute).Milliseconds(), PatienceMs: cmp.Or(tr.patience, 30*time.Second).Milliseconds(),
+		isUsual: tr.first != nil,
 	}
 }
 
@@ -71,7 +75,11 @@ func runInNode(w *world, program string, o order) (r report) {
 
 func runInGo(w *world, o order) report {
 	var r report
-	quill, err := w.connect(o.Profile, client.Options{Patience: time.Duration(o.PatienceMs) * time.Millisecond}).Ledger(w.t.Context(), "quill")
+	var options client.Options
+	if !o.isUsual {
+		options.Patience = time.Duration(o.PatienceMs) * time.Millisecond
+	}
+	quill, err := w.connect(o.Profile, options).Ledger(w.t.Context(), "quill")
 	if err == nil {
 		quill.Prefer(0)
 		r, err = o.run(w.t.Context(), quill)
@@ -117,6 +125,8 @@ func (o order) run(ctx context.Context, quill *client.Ledger) (report, error) {
 	} else if o.Errand == "offer" {
 		return report{Verdict: fmt.Sprint("a fee of ", tx.MaxFee)}, nil
 	}
+	// Signing has moved on from a node that is dead or frozen, and the send must meet it too.
+	quill.Prefer(0)
 	receipt, err := quill.Send(ctx, tx)
 	if err != nil {
 		return report{}, err
@@ -124,6 +134,10 @@ func (o order) run(ctx context.Context, quill *client.Ledger) (report, error) {
 	balance, err := quill.QueryUnverified(ctx, "balance", fmt.Appendf(nil, `{"account":"%v"}`, o.Payee))
 	if err != nil || !receipt.Succeeded() {
 		return report{Verdict: "failed"}, err
+	}
+	proven, err := client.Query(ctx, quill, app.Balance, app.BalanceRequest{Account: o.Payee})
+	if err != nil || fmt.Sprint(proven.Value) != string(balance.Value) {
+		return report{Verdict: "has two balances"}, err
 	}
 	return report{Verdict: fmt.Sprintf("succeeded with %d, and the payee has %s", receipt.Events[0].Amount, balance.Value), Receipt: receipt}, nil
 }

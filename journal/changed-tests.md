@@ -182,3 +182,18 @@ Independent readers (models) judged these weaker than they had been.
 
 The first row's new cases first demanded a late acceptance in each of two seeds. On 1 Mbit/s the flood won every race for room in one of them. Twelve seeds then gave only 6 of the ten.
 There the ledger saves about a tenth of the flood, but took under 1 in 100 of that user's single tries. Nothing promises room, so the sample stayed at ten, and the user now tries every 110 ms instead of every 500.
+
+## Since `5e968cc`
+
+A model that wrote none of these changes compared each with what it replaced.
+
+| Test | Verdict | Now |
+| --- | --- | --- |
+| `TestPaymentIsSavedOnceWhateverTheEntryNodeDoes`, moved into the table of faulty nodes | **Weakened.** The errand first asks for a fee, which moves on from a dead or frozen node, so the send never met one. The proven balance was read from another node, and the patience grew from 10 s to 30 s | The Go client sends at the faulty node, reads a proven balance among the same nodes, and has its default patience |
+| `TestNoEventCanBeLeftOutOrForged`, moved there too | It has the same six lies and the same verdict, but had the longer patience | The default patience |
+| `TestAHomeThatAllowsAnotherFeeLearnsThatTheRowIsPaid` | It follows a fix, after which the second home finishes. **But** it excused a refusal whenever that home had signed nothing, whether or not a window had ended | A refusal needs the end of a window, and a finish leaves no row unpaid. `TestTwoHomesPayEachRowOnce` demands the same |
+| The retries of `rehearse_test.go` | **Weakened.** 30 trials became any number within three minutes, so a loop that was refused only after its minute of overtime would pass | 30 trials, not counting questions about a child in overtime. `TestARunawayIsRefusedOnceItsSendersWaitIsOver` demands the refusal after 3 s |
+| `TestAStoreOpensHoweverManyFilesItHasSetAside` | Stricter: 12 files for 9, and it checks the blocks and the files | |
+| The audit's `excused_test.go` | A set-up moved into a helper, with the same steps and assertions | |
+| [The mesh's harness](bug-flaky-mesh-harness.md) | As strict | |
+| The promise about a late block that hides a takeover | Stronger, since it now excepts only a slow clock. Both clients check the lease by their clock, and a ledger is retired a `maturity_period` after its lease at the earliest | |

@@ -86,6 +86,18 @@ func TestARowThatHasFailedGetsAnotherTransactionInTheSameWindow(t *testing.T) {
 	require.Equal(t, failed.Expiry(), next.ID.Expiry())
 }
 
+// paySecond pays a batch that another home has paid since its search. It must finish, unless its window has ended meanwhile.
+func paySecond(t *testing.T, b *Batch, ledger *client.Ledger, sign func(*Payment) (*chain.Tx, error)) (hasFinished bool) {
+	windowEnds := time.Now().Add(b.timeLeft())
+	if err := b.Pay(t.Context(), ledger, sign, func() {}); err != nil {
+		require.ErrorIs(t, err, ErrOverlap)
+		require.Less(t, time.Until(windowEnds), leastLeft)
+		return false
+	}
+	require.Empty(t, b.Unpaid())
+	return true
+}
+
 func TestTwoHomesPayEachRowOnce(t *testing.T) {
 	n := servertest.New(t, time.Minute)
 	n.Run()
@@ -95,10 +107,7 @@ func TestTwoHomesPayEachRowOnce(t *testing.T) {
 	other, signOther := searchedBatch(t, order, quill)
 	require.NoError(t, one.Pay(t.Context(), quill, signOne, func() {}))
 	require.Empty(t, one.Unpaid())
-	// It has the same receipts, unless a window has ended meanwhile.
-	if err := other.Pay(t.Context(), quill, signOther, func() {}); err != nil {
-		require.ErrorIs(t, err, ErrOverlap)
-	}
+	paySecond(t, other, quill, signOther)
 	held, err := client.Query(t.Context(), quill, app.Balance, app.BalanceRequest{Account: bob})
 	require.NoError(t, err)
 	require.EqualValues(t, ledgertest.Funds+5, held.Value)
@@ -171,16 +180,13 @@ func TestAHomeThatAllowsAnotherFeeLearnsThatTheRowIsPaid(t *testing.T) {
 	one, signOne := searchedBatch(t, order, quill)
 	other, signOther := searchedBatch(t, order, quill)
 	require.NoError(t, one.Pay(t.Context(), quill, signOne, func() {}))
-	err := other.Pay(t.Context(), quill, func(p *Payment) (*chain.Tx, error) {
+	hasFinished := paySecond(t, other, quill, func(p *Payment) (*chain.Tx, error) {
 		tx, err := signOther(p)
 		require.NoError(t, err)
 		return client.Sign(quill.Domain(), alice, client.Draft{Operations: tx.Operations, MaxFee: 9, Expiry: tx.Guard.Expiry, Salt: &tx.Guard.Salt})
-	}, func() {})
-	if own := other.Payments[0].newest; own != nil && own.Guard == one.Payments[0].newest.Guard {
-		require.NoError(t, err)
-	} else {
-		require.ErrorIs(t, err, ErrOverlap, "a window has ended meanwhile")
-	}
+	})
+	own := other.Payments[0].newest
+	require.Equal(t, own != nil && own.Guard == one.Payments[0].newest.Guard, hasFinished)
 	require.Equal(t, one.Payments[0].ID, other.Payments[0].ID)
 	held, err := client.Query(t.Context(), quill, app.Balance, app.BalanceRequest{Account: bob})
 	require.NoError(t, err)

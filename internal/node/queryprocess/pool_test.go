@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -105,6 +106,30 @@ func TestARecursionWithoutEndFailsOnlyItsCall(t *testing.T) {
 	answer, err := f.ask("level", "8")
 	require.NoError(t, err)
 	require.Equal(t, "3", answer)
+}
+
+func TestACrashKeepsItsStackHoweverLateTheNodeReadsIt(t *testing.T) {
+	t.Parallel()
+	child, err := start()
+	require.NoError(t, err)
+	child.trace.mutex.Lock()
+	require.NoError(t, child.to.Encode(call{Application: game.Name, Name: "level", Moment: moment, Request: []byte("0")}))
+	time.AfterFunc(3*time.Second, child.trace.mutex.Unlock)
+	_, err = child.await(nil, func(string) {})
+	require.Regexp(t, `(?s)stack overflow.*queryprocess\.level`, Stack(child.explain(err)))
+}
+
+func TestATraceEndsThoughAnotherProcessHoldsItsPipe(t *testing.T) {
+	faults, theirs, err := os.Pipe()
+	require.NoError(t, err)
+	defer closeAll(theirs)
+	var kept trace
+	kept.follow(faults)
+	_, err = theirs.WriteString("fatal error")
+	require.NoError(t, err)
+	kept.finish()
+	kept.finish()
+	require.Equal(t, "fatal error", kept.take())
 }
 
 func TestAQueryThatTakesTooMuchMemoryFailsOnlyItsCall(t *testing.T) {

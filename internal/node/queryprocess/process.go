@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"sync"
 	"time"
 
 	"harbor/app"
@@ -36,21 +35,23 @@ func start() (*process, error) {
 	}
 	theirCalls, calls, callsErr := os.Pipe()
 	steps, theirSteps, stepsErr := os.Pipe()
-	defer closeAll(theirCalls, theirSteps)
+	faults, theirFaults, faultsErr := os.Pipe()
+	defer closeAll(theirCalls, theirSteps, theirFaults)
 	p := &process{command: exec.Command(program, argument), calls: calls, steps: steps, to: gob.NewEncoder(calls), unread: bufio.NewReader(steps)}
 	p.from = gob.NewDecoder(p.unread)
 	p.command.Args[0], p.command.ExtraFiles = os.Args[0], []*os.File{theirCalls, theirSteps}
-	p.command.Stderr, p.command.WaitDelay = &p.trace, time.Second
-	if err = errors.Join(callsErr, stepsErr); err == nil {
+	p.command.Stderr = theirFaults
+	if err = errors.Join(callsErr, stepsErr, faultsErr); err == nil {
 		_, err = p.command.StdinPipe()
 	}
 	if err == nil {
 		err = p.command.Start()
 	}
 	if err != nil {
-		closeAll(calls, steps)
+		closeAll(calls, steps, faults)
 		return nil, err
 	}
+	p.trace.follow(faults)
 	return p, nil
 }
 
@@ -113,6 +114,7 @@ func (p *process) setDeadline(deadline time.Time) {
 func (p *process) stop() {
 	_ = p.command.Process.Kill()
 	_ = p.command.Wait()
+	p.trace.finish()
 	closeAll(p.calls, p.steps)
 }
 
@@ -122,25 +124,4 @@ func (p *process) explain(broken error) error {
 		return fmt.Errorf("%w: %w (%v)", ErrUnavailable, broken, p.command.ProcessState)
 	}
 	return &failure{fmt.Errorf("%w: %w", ErrCrashed, app.ErrPanic.Because("%v", p.command.ProcessState)), p.trace.take()}
-}
-
-// A trace keeps the start of what a child writes to standard error, where Go reports a fatal fault.
-type trace struct {
-	mutex sync.Mutex
-	text  []byte
-}
-
-func (t *trace) Write(text []byte) (int, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.text = append(t.text, text[:min(len(text), maxTraceBytes-len(t.text))]...)
-	return len(text), nil
-}
-
-func (t *trace) take() string {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	text := string(t.text)
-	t.text = nil
-	return text
 }

@@ -3,6 +3,7 @@ package queryprocess
 import (
 	"bytes"
 	"encoding/gob"
+	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -76,10 +77,12 @@ func rehearsal(t testing.TB, p *Pool, into trap) func() error {
 func rehearsalFor(t testing.TB, p *Pool, sender string, into trap) func() error {
 	draft, setting, tx := walkInto(t, sender, into)
 	return func() (err error) {
-		// A busy machine gives no verdict, nor does a child in overtime.
-		for began := time.Now(); time.Since(began) < 3*time.Minute; time.Sleep(20 * time.Millisecond) {
+		// A busy machine may give no verdict. Asking about a child in overtime is no further trial.
+		for began, trials := time.Now(), 0; trials < 30 && time.Since(began) < 3*time.Minute; time.Sleep(20 * time.Millisecond) {
 			if err = p.Rehearse(maze, draft, setting, tx); err == nil || err == ledger.ErrRunaway { //nolint:errorlint // It is returned bare.
 				break
+			} else if !errors.Is(err, ledger.ErrStillInOvertime) {
+				trials++
 			}
 		}
 		return err
@@ -92,6 +95,13 @@ func TestARehearsalFindsARunawayInEachPieceOfAnOperation(t *testing.T) {
 		require.ErrorIs(t, rehearsal(t, f.Pool, piece)(), ledger.ErrRunaway, piece)
 		require.NoError(t, rehearsal(t, f.Pool, "none")(), piece)
 	}
+}
+
+func TestARunawayIsRefusedOnceItsSendersWaitIsOver(t *testing.T) {
+	looping := &straggler{tx: chain.TxID{1}, isToBlame: true, began: time.Now().Add(-sendersWait - time.Millisecond)}
+	pool := NewPool(nil)
+	pool.overtime.stragglers = []*straggler{looping}
+	require.ErrorIs(t, pool.overtime.verdictOn(looping.tx), ledger.ErrRunaway)
 }
 
 func TestATransactionThatCrashedItsChildIsRefusedAgainWithoutATrial(t *testing.T) {

@@ -41,7 +41,12 @@ var (
 func TestAMarshalerThatRecursesOrLoopsCostsOnlyItsArguments(t *testing.T) {
 	f, distant := newFixture(t), time.Now().Add(time.Hour)
 	for faulty, deadline := range map[rank]time.Duration{0: time.Hour, endlessRank: 100 * time.Millisecond} {
-		require.Empty(t, f.Arguments(game, promote.With(faulty), time.Now().Add(deadline)))
+		// A deadline that passes before the call begins leaves the child alone, and shows nothing.
+		for tries, hasFailed := 0, false; !hasFailed; tries++ {
+			require.Less(t, tries, 30)
+			require.Empty(t, f.Arguments(game, promote.With(faulty), time.Now().Add(deadline)))
+			_, hasFailed = f.logged.Load(fault{promote.Kind(), faulty == 0})
+		}
 		require.Empty(t, f.idle)
 		require.Equal(t, "3", string(f.Arguments(game, promote.With(8), distant)))
 	}
