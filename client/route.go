@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor/api"
+	"harbor/client/internal/nodes"
 )
 
 const (
@@ -143,7 +144,7 @@ func (s *Sender) endureOutage(now time.Time) {
 
 // place gives a flight the best lane there is, or has it wait while more are tried.
 func (s *Sender) place(f *flight, now time.Time) {
-	if len(f.halted) > 0 && !s.hasUnasked(f) {
+	if len(f.halted) > 0 && !s.hasUnasked(f) && !s.awaitsLateNode(f, now) {
 		s.giveUp(f)
 		return
 	}
@@ -223,8 +224,8 @@ func (s *Sender) refused(f *flight, lane *lane, refusal *Refusal, now time.Time)
 		f.lapsed = refusal
 	}
 	mayPass := refusal.Code == api.RefusedPoolFull || refusal.Code == api.RefusedHalted
-	// The others may only be late, and have room.
-	isOnlyFull := refusal.Code == api.RefusedPoolFull && len(s.lanes) > 1 && (f.refuser == nil || f.refuser == lane)
+	// The others may only be late, and take it.
+	isOneWord := (f.refuser == nil || f.refuser == lane) && (refusal.Code == api.RefusedPoolFull && len(s.lanes) > 1 || s.awaitsLateNode(f, now))
 	switch {
 	case isOverdue(f.tx.ID, now):
 		// It may have been saved long ago. The next review settles that.
@@ -245,7 +246,7 @@ func (s *Sender) refused(f *flight, lane *lane, refusal *Refusal, now time.Time)
 	case f.refuser == nil && s.hasOtherThan(lane):
 		f.refuser = lane
 		s.wait(f, now)
-	case f.lapsed != nil || refusal.Code == api.RefusedTooLate || isOnlyFull || mayPass && s.options.Persist || f.refuser == lane && s.hasOtherThan(lane):
+	case f.lapsed != nil || refusal.Code == api.RefusedTooLate || isOneWord || mayPass && s.options.Persist || f.refuser == lane && s.hasOtherThan(lane):
 		f.refuser = lane
 		s.pause(f, lane, now)
 	default:
@@ -293,6 +294,12 @@ func (s *Sender) hasOtherThan(other *lane) bool {
 
 func (s *Sender) hasUnasked(f *flight) bool {
 	return slices.ContainsFunc(s.lanes, func(l *lane) bool { return l.fault == nil && !f.passesOver(l) })
+}
+
+// awaitsLateNode reports whether a node that has only been silent may yet be asked, within the client's patience.
+func (s *Sender) awaitsLateNode(f *flight, now time.Time) bool {
+	return now.Sub(f.started) < s.ledger.client.options.Patience &&
+		slices.ContainsFunc(s.lanes, func(l *lane) bool { return errors.Is(l.fault, nodes.ErrSilent) && !f.passesOver(l) })
 }
 
 // troubleOf returns why a flight is held up, or nil if nothing is known to be wrong.

@@ -142,6 +142,42 @@ func TestOneFullPoolDoesNotEndASendWhileTheOtherNodeIsLate(t *testing.T) {
 	require.NoError(t, <-done)
 }
 
+func TestOneNodesRefusalDoesNotEndASendWhileTheOtherIsLate(t *testing.T) {
+	for _, code := range []string{engine.RefusedHalted, engine.RefusedFee} {
+		t.Run(code, func(t *testing.T) {
+			w := runningWorld(t)
+			quill := w.connect(w.profile(), client.Options{Patience: time.Minute}).Open("quill", 1, 1)
+			quill.Prefer(0)
+			w.bad.Behave(refusing(code))
+			w.good.Freeze()
+			defer time.AfterFunc(3*time.Second, w.good.Thaw).Stop()
+			w.mustPay(quill, 7)
+		})
+	}
+}
+
+func TestANodeThatStaysSilentHoldsARefusalUpOnlyForThePatience(t *testing.T) {
+	for code, persists := range map[string]bool{engine.RefusedHalted: false, engine.RefusedFee: true} {
+		t.Run(code, func(t *testing.T) {
+			w := runningWorld(t)
+			quill := w.connect(w.profile(), client.Options{Patience: 2 * time.Second}).Open("quill", 1, 1)
+			w.bad.Behave(refusing(code))
+			w.good.Freeze()
+			// The first node may itself be late for the whole patience.
+			for tries := 1; ; tries++ {
+				sender, done := quill.NewSender(client.SenderOptions{Persist: persists}), make(chan error, 1)
+				t.Cleanup(sender.Close)
+				require.NoError(t, sender.Send(w.payment(quill, 7, 0), 0, func(_ *client.Receipt, err error) { done <- err }))
+				if refusal, isRefused := errors.AsType[*client.Refusal](<-done); isRefused {
+					require.Equal(t, code, refusal.Code)
+					return
+				}
+				require.False(t, persists || tries == 10)
+			}
+		})
+	}
+}
+
 func TestDroppedTransactionIsProvenExpired(t *testing.T) {
 	w := runningWorld(t)
 	quill := w.quill()
