@@ -22,3 +22,18 @@ func TestARefusalNamesTheUsersClockOnlyWhereThatIsTheCause(t *testing.T) {
 	require.Equal(t, "no", explain(api.RefusedExpiryTooFar, time.Second))
 	require.Equal(t, "no", explain(api.RefusedPoolFull, time.Hour))
 }
+
+func TestOnlyALedgerThatGrowsShowsAClocksLead(t *testing.T) {
+	now := chain.TimeOf(time.Now()).Std()
+	leadAfter := func(ages ...time.Duration) time.Duration {
+		var lead clockLead
+		for _, age := range ages {
+			lead.observe(chain.TimeOf(now.Add(-age)), now)
+		}
+		return -lead.since(chain.TimeOf(now), now)
+	}
+	require.Equal(t, 30*time.Second, leadAfter(31*time.Second, 30*time.Second))
+	require.Zero(t, leadAfter(30*time.Second, 30*time.Second), "it may have stopped")
+	require.Zero(t, leadAfter(2*time.Hour, time.Hour), "a node may be doling out old blocks")
+	require.Zero(t, leadAfter(time.Second, -time.Second))
+}

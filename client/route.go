@@ -106,7 +106,7 @@ func (s *Sender) dispatch(now time.Time) {
 	}
 	var due []*flight
 	for f := range s.waiting {
-		if !now.Before(f.due) && !isOverdue(f.tx.ID, now) && s.predecessorOf(f) == nil {
+		if !now.Before(f.due) && !s.lead.hasLapsed(f.tx.ID, now) && s.predecessorOf(f) == nil {
 			due = append(due, f)
 		}
 	}
@@ -227,9 +227,10 @@ func (s *Sender) refused(f *flight, lane *lane, refusal *Refusal, now time.Time)
 	// The others may only be late, and take it.
 	isOneWord := (f.refuser == nil || f.refuser == lane) && (refusal.Code == api.RefusedPoolFull && len(s.lanes) > 1 || s.awaitsLateNode(f, now))
 	switch {
-	case isOverdue(f.tx.ID, now):
-		// It may have been saved long ago. The next review settles that.
+	case s.lead.hasLapsed(f.tx.ID, now):
+		// It may have been saved long ago. The next review settles that, or finds that it is still valid.
 		f.trouble = nil
+		s.wait(f, now)
 	case refusal.Code == api.RefusedCatchingUp:
 		f.alarm = now
 		s.wait(f, now)

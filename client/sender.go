@@ -69,6 +69,7 @@ type Sender struct {
 	routing
 	chains
 	settling bool
+	lead     clockLead
 	// unconfirmed are the successes that await the ledger's fate.
 	unconfirmed []conclusion
 	// ended holds outcomes until mu is released, because a callback may call Send.
@@ -231,18 +232,18 @@ func (s *Sender) review(now time.Time) {
 		case !s.options.Persist && !f.accepted && now.Sub(f.started) > s.ledger.client.options.Patience && s.troubleOf(f) != nil:
 			s.giveUp(f)
 			continue
-		case isOverdue(id, now):
-			overdue = append(overdue, id)
-			continue
+		case s.lead.hasLapsed(id, now):
 		case f.lane != nil && now.After(f.due) && !f.isInBacklog(now) && s.predecessorOf(f) == nil:
 			late = append(late, f)
 		}
-		if f.lapsed != nil {
+		if f.lapsed != nil || isOverdue(id, now) {
 			overdue = append(overdue, id)
 		}
 	}
 	s.copyNeglected(late, now)
-	if len(overdue) > 0 && !s.settling {
+	if len(overdue) == 0 {
+		s.lead = clockLead{}
+	} else if !s.settling {
 		s.settling = true
 		s.running.Go(func() { s.settle(overdue) })
 	}
@@ -256,6 +257,9 @@ func (s *Sender) settle(ids []chain.TxID) {
 	_, ended := errors.AsType[*Retired](err)
 	now := time.Now()
 	s.mu.Lock()
+	if newest := s.ledger.verifier.LastSeen(); err == nil && newest != nil {
+		s.lead.observe(newest.Header.Time, now)
+	}
 	var concluded []conclusion
 	for _, id := range ids {
 		f := s.flights[id]
@@ -267,7 +271,7 @@ func (s *Sender) settle(ids []chain.TxID) {
 			concluded = append(concluded, conclusion{f, nil, fmt.Errorf("%.400s: %w", f.lapsed.Detail, verdict.absence)})
 		case final:
 			concluded = append(concluded, conclusion{f, verdict.receipt, verdict.absence})
-		case ended || min(now.Sub(f.started), now.Sub(id.Expiry().Std())) > s.ledger.client.options.Patience:
+		case ended || min(now.Sub(f.started), s.lead.since(id.Expiry(), now)) > s.ledger.client.options.Patience:
 			concluded = append(concluded, conclusion{f, nil, &Undecided{id, cmp.Or(err, orTheClock(errNoBlocks))}})
 		}
 	}

@@ -8,8 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"harbor/api"
 	"harbor/api/harborv1"
+	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
 )
 
@@ -90,4 +93,26 @@ func TestEventsByAWrongClockEndThoughABlockComesDuringEachSurvey(t *testing.T) {
 	_, _, err := readEvents(t, quill, client.EventFilter{Account: bob, OneLedger: true})
 	require.NoError(t, err)
 	require.False(t, hasStopped(), "the reader ended only when the ledger did")
+}
+
+func TestASenderWithAFastClockTriesAgainWhileTheLedgersTimeAllows(t *testing.T) {
+	// The ledger's time passes only by its blocks, and is a minute behind this machine's.
+	w := newWorld(t, time.Minute)
+	var expiry chain.Time
+	step := func(n *ledgertest.Network) { n.Step() }
+	w.Edit(step)
+	w.Edit(func(n *ledgertest.Network) { expiry = n.Now.Add(55 * chain.Second) })
+	quill := w.connect(w.profile(), client.Options{Patience: time.Minute}).Open("quill", 1, 1).At(w.good.URL)
+	tx, err := client.Sign(quill.Domain(), alice, client.Draft{Operations: pay(bob, 1), Expiry: expiry})
+	require.NoError(t, err)
+	w.good.Behave(refusing(api.RefusedPoolFull))
+	w.good.Lie(func(answer proto.Message) {
+		if _, isHeader := answer.(*harborv1.GetHeaderResponse); isHeader {
+			w.Edit(step)
+		}
+	})
+	sender := quill.NewSender(client.SenderOptions{Persist: true})
+	t.Cleanup(sender.Close)
+	require.NoError(t, sender.Send(tx, 0, func(*client.Receipt, error) {}))
+	eventually(t, func() bool { return len(w.good.HandedIn()) > 2 })
 }
