@@ -47,7 +47,7 @@ func (b *Batch) CheckLedger(ctx context.Context, ledger *client.Ledger, search S
 		return fmt.Errorf("--search-since begins at %v, after the newest block of %v, of %v, so nothing was searched and %w; give the day on which the file was made",
 			search.Since, ledger, found.Time, ErrOverlap)
 	}
-	b.searched = searched{reader, found, time.Now()}
+	b.searched = searched{reader, found, time.Now(), time.Now()}
 	return b.checkOutlays()
 }
 
@@ -56,6 +56,8 @@ type searched struct {
 	reader outlayReader
 	stretch
 	at time.Time
+	// grewAt is when a search last found a new block.
+	grewAt time.Time
 }
 
 // searchOn is CheckLedger for the blocks that have come since.
@@ -65,7 +67,10 @@ func (b *Batch) searchOn(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%v cannot be searched for another run's payments of these rows: %w", reader.ledger, err)
 	}
-	b.searched = searched{reader, found, time.Now()}
+	if b.searched.at = time.Now(); found.Time > b.searched.Time {
+		b.searched.grewAt = b.searched.at
+	}
+	b.searched.stretch = found
 	return b.checkOutlays()
 }
 

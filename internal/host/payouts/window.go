@@ -2,6 +2,7 @@ package payouts
 
 import (
 	"context"
+	"fmt"
 	"hash/crc32"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	window = chain.Time(client.DefaultLifetime / time.Millisecond)
 	// leastLeft is the part of a window in which a transaction would hardly be saved.
 	leastLeft = 5 * time.Second
+	// longestStill is how long a run waits for a block: the slowest ledger's interval, and what a sender would wait beyond that.
+	longestStill = time.Duration(chain.MaxBlockInterval)*time.Millisecond + client.DefaultPatience
 )
 
 // UseWindows returns the guard that a signer must give a payment's next transaction. Call it after CheckLedger.
@@ -65,13 +68,17 @@ func (b *Batch) timeLeft() time.Duration {
 }
 
 func (b *Batch) awaitNextWindow(ctx context.Context, left time.Duration) error {
-	// A search fails if the ledger has stopped.
 	for ending := b.windowEnd(); b.windowEnd() == ending; left = 0 {
 		if !sleep.For(ctx, max(left, lockPoll)) {
 			return context.Cause(ctx)
 		}
+		before, began := b.searched, time.Now()
 		if err := b.searchOn(ctx); err != nil {
 			return err
+		}
+		// A ledger that has stopped proves that too, so its search succeeds.
+		if b.searched.Time == before.Time && began.Sub(before.grewAt) > longestStill {
+			return fmt.Errorf("%v has made no block since %v, so it has halted, stalled or been retired; see `harbor status`", before.reader.ledger, before.Time)
 		}
 	}
 	return nil

@@ -246,3 +246,15 @@ func TestARowThatHasFailedForOneOfTwoHomesWithDifferentFeesIsPaidOnce(t *testing
 	require.True(t, p.IsPaid())
 	require.Equal(t, others.ID, p.ID)
 }
+
+func TestARunDoesNotWaitForEverForTheNextWindowOfALedgerThatHasStopped(t *testing.T) {
+	n, quill := quillInAWindow(t)
+	n.Edit(func(n *ledgertest.Network) {
+		n.Run(56 * chain.Second)
+		n.Consumer("quill").Stopped = true
+	})
+	b, sign := searchedBatch(t, toBob(n.Checkpoint().Network, 1), quill)
+	b.searched.at, b.searched.grewAt = b.searched.at.Add(-longestStill), b.searched.grewAt.Add(-longestStill)
+	require.ErrorContains(t, b.Pay(t.Context(), quill, sign, func() {}), "has made no block since")
+	require.Equal(t, StatusUnsent, b.Payments[0].Status)
+}
