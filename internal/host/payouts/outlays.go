@@ -168,7 +168,11 @@ func (r outlayReader) readKept(ctx context.Context, path string, start stretch) 
 		known = stretch{append(known.Outlays, next.Outlays...), next.Ledger, next.Before, next.Time}
 	}
 	keep := func(s stretch) error { return journal.Append(codec.Encode(&s)) }
-	if !r.endsInVoid(ctx, known) {
+	isVoid, err := r.endsInVoid(ctx, known)
+	if err != nil {
+		return stretch{}, err
+	}
+	if !isVoid {
 		if whole, err := r.readOn(ctx, known, keep); !errors.Is(err, client.ErrCursorUndone) {
 			return whole, err
 		}
@@ -179,13 +183,16 @@ func (r outlayReader) readKept(ctx context.Context, path string, start stretch) 
 	return r.readOn(ctx, start, keep)
 }
 
-// endsInVoid reports whether a stretch's last block is proven to have been abandoned. Its replacement has another time.
-func (r outlayReader) endsInVoid(ctx context.Context, s stretch) bool {
+// endsInVoid reports whether a stretch's last block has been abandoned. Its replacement has another time.
+func (r outlayReader) endsInVoid(ctx context.Context, s stretch) (bool, error) {
 	if s.Ledger != r.ledger.Domain().Ledger || s.Before <= 1 {
-		return false
+		return false, nil
 	}
 	last, err := r.ledger.Header(ctx, s.Before-1)
-	return err == nil && last.Header.Time != s.Time
+	if err != nil {
+		return false, fmt.Errorf("no node shows whether block %d, at which the last search ended, still stands: %w", s.Before-1, err)
+	}
+	return last.Header.Time != s.Time, nil
 }
 
 // readOn returns the outlays that are known, and all that were saved after them and before the call.
