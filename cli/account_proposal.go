@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -51,8 +50,12 @@ func (s *sending) wrapInProposal(ctx context.Context, ledger *client.Ledger, sen
 			return sender, err
 		}
 	}
+	until, err := s.endOf("--propose-for", s.proposeFor)
+	if err != nil {
+		return sender, err
+	}
 	proposing := app.Proposing{
-		Account: sender.account, Until: chain.TimeOf(time.Now()).Add(s.proposeFor),
+		Account: sender.account, Until: until,
 		Intent: app.Intent{Operations: s.draft.Operations, Memo: s.draft.Memo},
 	}
 	s.draft.Operations, s.draft.Memo = []chain.Operation{app.Propose.With(proposing)}, ""

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,7 +43,9 @@ It can spend nothing but what --spend allows, and the fees that it pays count to
 			}
 			session.Budgets = append(session.Budgets, budget)
 		}
-		session.Until = chain.TimeOf(time.Now()).Add(period)
+		if session.Until, err = s.endOf("--for", period); err != nil {
+			return err
+		}
 		if err := session.Check(); err != nil {
 			return err
 		}

@@ -42,6 +42,20 @@ func TestASessionLastsSomeDays(t *testing.T) {
 	w.refuse("--for must be", grant+"never --sign-only")
 }
 
+func TestNoSessionOrProposalIsSignedThatEndsBeforeItsTransactionIsValid(t *testing.T) {
+	w := newWorld(t)
+	w.json("keys new dave")
+	w.Edit(func(n *ledgertest.Network) { n.Step() })
+	later := " --expires-at " + time.Now().Add(72*time.Hour).UTC().Format(time.RFC3339)
+	for _, command := range []string{
+		"account grant --ledger 1 --from dave --allow pay --key " + bob.String() + " --for ",
+		"pay --ledger 1 --to dave --amount 1 --sign-with dave --from " + bob.String() + " --propose --propose-for ",
+	} {
+		w.refuse("counts from now", command+"1d --sign-only"+later)
+		w.signed(command + "4d" + later)
+	}
+}
+
 func TestAProposalThatWouldLastTooLongIsNotSigned(t *testing.T) {
 	w := newWorld(t)
 	w.json("keys new dave")

@@ -139,7 +139,24 @@ func (s *sending) completeDraft(operations []chain.Operation) error {
 			return fmt.Errorf("--after: %w; copy the id from a receipt", err)
 		}
 	}
-	if s.draft.Operations = operations; !s.command.Flags().Changed("expires-at") {
+	s.draft.Operations = operations
+	return s.readExpiry()
+}
+
+// endOf returns the end of a flag's period, which counts from now. One that is over before the transaction is valid would only cost the fee.
+func (s *sending) endOf(flag string, period chain.Duration) (chain.Time, error) {
+	if err := s.readExpiry(); err != nil {
+		return 0, err
+	}
+	end := chain.TimeOf(time.Now()).Add(period)
+	if end.Add(chain.MaxTxLifetime) < s.draft.Expiry {
+		return 0, fmt.Errorf("%s counts from now and ends at %v, before a transaction with --expires-at %s is valid; pass a longer period", flag, end, s.expiry)
+	}
+	return end, nil
+}
+
+func (s *sending) readExpiry() error {
+	if !s.command.Flags().Changed("expires-at") {
 		return nil
 	}
 	at, err := time.Parse(time.RFC3339, s.expiry)
