@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { fromBinary } from "@bufbuild/protobuf";
+import { GetBlockRequestSchema } from "../src/api.js";
 import { Client, Key, pay } from "../src/index.js";
-import { Devnet } from "./devnet.js";
+import { Devnet, eventually } from "./devnet.js";
 
 const devnet = new Devnet();
 
@@ -20,4 +22,30 @@ test("receipts and events of quick blocks are proven like any other", async () =
   let seen = 0;
   for await (const page of quill.events({ account: payee })) seen += page.events.length;
   assert.equal(seen, count);
+});
+
+test("the memos of a page's blocks are read together, and each event keeps its own", async () => {
+  const profile = JSON.parse(devnet.read("profile.json"));
+  const quill = await new Client(profile).ledger("quill");
+  const [alice, payee] = [new Key(devnet.read("keys", "alice.key")), Key.generate().address];
+  const payWith = async (memo: string) =>
+    (await quill.send(await quill.sign(alice, { operations: [pay(payee, 1)], memo }))).height;
+  // A reader's first page has 16 blocks, and must hold two payments.
+  let [first, second] = [await payWith("rent"), await payWith("rent")];
+  while (second - first >= 16) [first, second] = [second, await payWith("rent")];
+  for (const memo of ["a", "b", "c"]) await payWith(memo);
+
+  const asked = new Set<number>();
+  const noting: typeof fetch = (url, init) => {
+    if (String(url).endsWith("/GetBlock"))
+      asked.add(Number(fromBinary(GetBlockRequestSchema, init?.body as Uint8Array).height));
+    return fetch(url, init);
+  };
+  const reader = await new Client(profile, { fetch: noting }).ledger("quill");
+  const seen: string[] = [];
+  for await (const { events } of reader.events({ account: payee, after: `${first}:0@1` })) {
+    if (seen.length === 0) await eventually("a later block's memo is asked for", async () => asked.size > 1);
+    seen.push(...events.map(({ memo }) => memo));
+  }
+  assert.deepEqual(seen, ["rent", "rent", "a", "b", "c"]);
 });

@@ -10,7 +10,7 @@ import type { Catalog, Entry } from "../standing/catalog.js";
 import type { Fate } from "../standing/fate.js";
 import type { Block } from "../verify/history.js";
 import { type Cursor, cursorAt, isPast, parseCursor } from "./cursor.js";
-import { type PlacedEvent, placeEvents } from "./placed.js";
+import { type PlacedEvent, Placer } from "./placed.js";
 import { SilenceCheck } from "./silence.js";
 
 /** An UnreachableError that no wait will mend, since every node has pruned the block. */
@@ -106,6 +106,7 @@ export class EventReader {
       goal = standing;
     });
     proving.catch(() => {});
+    const placer = new Placer(ledger, this.#catalog, account);
     const silence = new SilenceCheck(ledger, signal);
     if (follow) await this.#endure(() => this.#checkStart(ledger, start));
     for (;;) {
@@ -119,7 +120,7 @@ export class EventReader {
         await this.#rest();
       } else if (block) {
         const { passed } = cursor;
-        const events = await this.#endure(() => placeEvents(ledger, this.#catalog, block, { passed, account, signal }));
+        const events = await this.#endure(() => placer.place(block, passed, unread, signal));
         cursor = { height: cursor.height + 1, passed: 0 };
         yield { events, cursor: cursorAt(ledger.id, cursor.height) };
       } else {

@@ -4,11 +4,14 @@ import { type Deposit, depositAt } from "../application/deposit.js";
 import { transferAt } from "../application/transfers.js";
 import { decodeResult, type Event } from "../chain/result.js";
 import { parseTransaction } from "../chain/transaction.js";
+import { untilAborted } from "../nodes/waiting.js";
 import type { Catalog, Entry } from "../standing/catalog.js";
 import type { Block, Source } from "../verify/history.js";
 import { cursorAt } from "./cursor.js";
 
 const pageTransactions = 200;
+/** How many blocks' memos are on their way at once. From 300 ms away, that reads twice as fast as the quickest ledger grows. */
+const blocksAhead = 32;
 
 /** A proven event and its place. */
 export interface PlacedEvent extends Event {
@@ -25,8 +28,36 @@ export interface PlacedEvent extends Event {
   deposit?: Deposit;
 }
 
-/** Returns a block's events after the first `passed`, of one account or of all. */
-export async function placeEvents(
+/** Places the events of one ledger's blocks, of one account or of all. */
+export class Placer {
+  readonly #early = new WeakMap<Block, Promise<PlacedEvent[] | undefined>>();
+  readonly #source: Entry;
+  readonly #catalog: Catalog;
+  readonly #account: string | undefined;
+
+  constructor(source: Entry, catalog: Catalog, account?: string) {
+    [this.#source, this.#catalog, this.#account] = [source, catalog, account];
+  }
+
+  /** Returns a block's events after the first `passed`. Each block's memos cost a round trip, so it begins on the `next` too. */
+  async place(block: Block, passed: number, next: readonly Block[], signal?: AbortSignal): Promise<PlacedEvent[]> {
+    const [source, catalog, account] = [this.#source, this.#catalog, this.#account];
+    const early = this.#early.get(block);
+    const events =
+      (early && (await untilAborted(early, signal))) ??
+      (await placeEvents(source, catalog, block, { passed, account, signal }));
+    // After a match the currency is known, so these do not each ask for it.
+    for (const later of events.length > 0 ? next.slice(0, blocksAhead) : []) {
+      if (this.#early.has(later)) continue;
+      // One that fails is tried again in its turn, which never comes for a block that a takeover has undone.
+      const placing = placeEvents(source, catalog, later, { passed: 0, account }).catch(() => undefined);
+      this.#early.set(later, placing);
+    }
+    return events;
+  }
+}
+
+async function placeEvents(
   source: Entry,
   catalog: Catalog,
   { header: { ledger_id, height, time, tx_count }, results }: Block,
