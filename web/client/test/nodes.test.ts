@@ -54,3 +54,10 @@ test("the events of a name begin on the first ledger of its line that had it", a
   const newest = line[2] as Entry;
   await assert.rejects(new EventReader(catalog, {}, "heir").read(newest, async () => newest).next(), /began on 2/);
 });
+
+test("any patience gives a call a timeout that a node can read and a timer can hold", async () => {
+  for (const patienceMs of [2500.5, Number.POSITIVE_INFINITY]) {
+    const timeoutMs = await new Nodes("quill", urls, { patienceMs }).askAll(async ({ options }) => options.timeoutMs);
+    assert.ok(timeoutMs && Number.isInteger(timeoutMs) && timeoutMs < 2 ** 31, `${timeoutMs}`);
+  }
+});

@@ -12,6 +12,8 @@ export const waitMs = 2000;
 /** How long a call may take, unless its answer keeps coming. */
 export const callTimeoutMs = waitMs + 2000;
 const pauseMs = 250;
+/** It is 12 days. A call's timeout must be a whole number, and a timer of over 24 days fires at once. */
+const longestPatienceMs = 2 ** 30;
 
 /** How long a node may be silent before more are asked as well, and the most that are added at once. */
 const hedgeMs = 600;
@@ -86,7 +88,7 @@ export class Nodes {
     this.#name = name;
     this.#addresses = typeof urls === "function" ? urls : () => urls;
     this.#fetch = fetch;
-    this.patienceMs = patienceMs;
+    this.patienceMs = Math.min(Math.ceil(patienceMs), longestPatienceMs);
   }
 
   /** The nodes as of now. One that has not moved stays the same object, and keeps its turn. */
