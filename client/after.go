@@ -15,8 +15,9 @@ import (
 // ErrAfterFailed is a proven and final no: the transaction's predecessor did not succeed, so none of
 // its operations can ever take effect. A block may still record it as failed, and charge the fee.
 // If the predecessor expired, no block can, and the error matches ErrExpired too.
+// If it failed as already_done, an equal transaction may have succeeded after the predecessor's twin. See Draft.Salt.
 var ErrAfterFailed = errors.New("the transaction can never take effect, because the one that it comes after failed or expired; " +
-	"it is safe to send a new one")
+	"it is safe to send a new one, unless that one failed as already_done")
 
 var errAfterExpired error = afterExpired{}
 

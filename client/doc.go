@@ -15,5 +15,6 @@
 // its validators prove against a nonce. If they do not, the call fails with [ErrUnknownStanding]: silence is never a "no".
 //
 // Sending the same transaction again is always safe. Signing a new one for the same purpose is safe
-// after [ErrExpired] or [ErrAfterFailed], or after a receipt that shows a failure.
+// after [ErrExpired] or [ErrAfterFailed], or after a receipt that shows a failure. The exception is the failure
+// already_done, which [Draft.Salt] explains.
 package client

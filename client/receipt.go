@@ -11,6 +11,7 @@ import (
 
 	"harbor/api"
 	"harbor/api/harborv1"
+	"harbor/app"
 	"harbor/chain"
 	"harbor/client/internal/standing"
 	"harbor/codec"
@@ -42,6 +43,10 @@ type Receipt struct {
 
 // Succeeded reports whether the transaction's operations took effect.
 func (r *Receipt) Succeeded() bool { return r.Failure == "" }
+
+const alreadyDoneAdvice = "failed as already_done: it has succeeded with another fee or payer, and so may what follows it, so sign neither afresh"
+
+func (r *Receipt) isAlreadyDone() bool { return r.Failure == app.FailureCode(app.ErrAlreadyDone) }
 
 func (l *Ledger) newReceipt(header *Header, result *chain.ProvenResult) *Receipt {
 	return &Receipt{

@@ -29,10 +29,14 @@ type SeriesError struct {
 	// Signed has the transactions from Index on that were signed. After a Receipt or ErrExpired, none of them
 	// can take effect. After an *Undecided, send these again before you sign their drafts afresh.
 	// After an *Undone it is empty, and the drafts from Index on are still to be done on the successor.
+	// If the Receipt's failure is already_done, an equal draft with the same Salt has succeeded, and the rest of its series may have too.
 	Signed []*chain.Tx
 }
 
 func (e *SeriesError) Error() string {
+	if e.Receipt != nil && e.Receipt.isAlreadyDone() {
+		return fmt.Sprintf("the series stopped at transaction %d, counted from 0, which %s", e.Index, alreadyDoneAdvice)
+	}
 	if e.Receipt != nil {
 		return fmt.Sprintf("the series stopped at transaction %d, counted from 0, which failed (%s)", e.Index, e.Receipt.Failure)
 	}

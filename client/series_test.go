@@ -151,3 +151,7 @@ func TestASeriesThatIsCancelledInAStallKeepsItsReceipts(t *testing.T) {
 	require.ErrorIs(t, stop, context.Canceled)
 	require.Equal(t, []int{stop.Index, 65 - stop.Index}, []int{len(receipts), len(stop.Signed)})
 }
+
+func TestASeriesThatStopsAtAnAlreadyDoneDraftWarnsAgainstSigningAfresh(t *testing.T) {
+	require.ErrorContains(t, &client.SeriesError{Receipt: &client.Receipt{Failure: "already_done"}}, "sign neither afresh")
+}

@@ -33,6 +33,7 @@ type Draft struct {
 	// Salt, if set, takes the place of a random one. Equal drafts with an Expiry are then one transaction, which a ledger applies once.
 	// If that is a whole minute, salts that differ by a multiple of chain.SaltsPerTry count as one too.
 	// If the Expiry is a whole minute, only one succeeds of those that differ just in MaxFee or Payer.
+	// The others fail as already_done. Do not sign those afresh, nor what was to follow them: that would do it twice.
 	Salt *uint32
 
 	// The rest need version 5 of Harbor's rules. docs/accounts.md explains them.

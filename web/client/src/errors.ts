@@ -38,7 +38,7 @@ export class AfterFailedError extends Error {
     // An id names no ledger, so a predecessor that this one lacks may be saved on another.
     const [fate, caution] = expired
       ? ["is in no block of this ledger and its time has passed", ", but another ledger may have the predecessor"]
-      : ["failed", ""];
+      : ["failed", ", unless the predecessor failed as already_done"];
     super(
       `transaction ${id} can never take effect, because its predecessor ${fate}; it is safe to sign a new one${caution}`,
     );

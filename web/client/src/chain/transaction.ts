@@ -40,7 +40,10 @@ export interface Draft {
   maxFee?: number;
   /** The time of the last block that may hold it, at most two minutes ahead. By default a minute from now. */
   expiryMs?: number;
-  /** Tells apart transactions that are otherwise the same. By default 32 random bits. */
+  /**
+   * Tells apart transactions that are otherwise the same. By default 32 random bits. If `expiryMs` is a whole minute, only
+   * one succeeds of those that differ just in `maxFee` or `payer`. The others fail as `already_done`: do not sign them afresh.
+   */
   salt?: number;
 
   // The rest need version 5 of Harbor's rules.

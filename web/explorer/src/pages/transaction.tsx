@@ -16,6 +16,7 @@ const meanings: Record<string, string> = {
   unknown: "This node has not seen it, or lacks blocks that could hold it. That is not final.",
   expired: "It is in no block of this ledger, and none can hold it any more.",
   failed: "It is saved, and changed nothing but the fee.",
+  already_done: "It took only the fee, since the same transaction has succeeded with another fee or payer.",
   unchecked: "It is saved here, but the provider has yet to say whether its block still counts.",
   undone: "It is saved here, but this ledger was ended at an earlier block, so no successor has what it did.",
 };
@@ -53,7 +54,7 @@ export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) 
               <Facts
                 of={{
                   Id: <code>{id}</code>,
-                  Meaning: status && meanings[status],
+                  Meaning: status && meanings[result?.result?.failure === "already_done" ? "already_done" : status],
                   Failure: result?.result?.failure && (
                     <span class="bad">
                       <UserText text={worded(result.result.failure)} />
