@@ -477,6 +477,8 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [batch-calls-void-row-paid](bug-batch-calls-void-row-paid.md),
   [future-search-since-pays-twice](bug-future-search-since-pays-twice.md), [since-needs-unrelated-predecessor](bug-since-needs-unrelated-predecessor.md), [slow-reader-gets-no-events](bug-slow-reader-gets-no-events.md),
   [two-homes-pay-batch-twice](bug-two-homes-pay-batch-twice.md),
+  [batch-stops-with-fast-clock](bug-batch-stops-with-fast-clock.md), [batch-hangs-on-stopped-ledger](bug-batch-hangs-on-stopped-ledger.md), [ts-failed-says-sign-afresh](bug-ts-failed-says-sign-afresh.md),
+  [ts-follower-falls-behind-deposits](bug-ts-follower-falls-behind-deposits.md), [session-over-before-it-is-valid](bug-session-over-before-it-is-valid.md), [kept-search-counts-unchecked](bug-kept-search-counts-unchecked.md), [ts-odd-patience-fails-calls](bug-ts-odd-patience-fails-calls.md),
   [balance-mixes-two-blocks](bug-balance-mixes-two-blocks.md), [batch-refused-after-takeover](bug-batch-refused-after-takeover.md), [batch-stalls-behind-nginx](bug-batch-stalls-behind-nginx.md),
   [batch-stops-at-builders-check](bug-batch-stops-at-builders-check.md), [batch-with-commission-pays-twice](bug-batch-with-commission-pays-twice.md), [commands-mislead-in-small-ways](bug-commands-mislead-in-small-ways.md),
   [delivered-goes-back-in-flight](bug-delivered-goes-back-in-flight.md), [delivered-reverts-after-vote](bug-delivered-reverts-after-vote.md), [denied-headers-cut-statement-short](bug-denied-headers-cut-statement-short.md),
