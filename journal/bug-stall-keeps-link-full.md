@@ -30,7 +30,7 @@ That is about the 20 MB with which 52 new nodes time their uplinks. Padding wait
 But a trial subtracts the link's least round trip, and that had been measured behind the handshakes. We inferred this from the sum and from the cure, and did not count the padding itself.
 
 - Padding now widens only if the next trial, too, should leave within 0.4 s. Before, it widened until one had not.
-- A node whose answers have queued before it has timed its uplink sends only the least padding. That is 1 MB for all 52. It [now goes by the round trips themselves](bug-early-queue-underrates-uplink.md).
+- A node whose answers have queued before it has timed its uplink sends only the least padding. That is 1 MB for all 52. It [can then underrate its uplink](bug-early-queue-underrates-uplink.md).
 
 | 52 real processes at 7.4 Mbit/s, one run each | Ten blocks within 15 s, after |
 | --- | --- |

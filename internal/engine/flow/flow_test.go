@@ -29,14 +29,10 @@ type rig struct {
 }
 
 // A network has its peers ever farther away.
-type network struct {
-	peerset.Network
-	// queue is how long pings have waited.
-	queue time.Duration
-}
+type network struct{ peerset.Network }
 
-func (n *network) RoundTrip(id peer.ID) time.Duration {
-	return n.queue + time.Duration(id[0])*20*time.Millisecond
+func (*network) RoundTrip(id peer.ID) time.Duration {
+	return time.Duration(id[0]) * 20 * time.Millisecond
 }
 
 func newRig(t require.TestingT) *rig {

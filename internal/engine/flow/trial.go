@@ -23,6 +23,9 @@ func (w *Window) Time(burst []outbox.Letter) []outbox.Letter {
 	if len(burst) == 0 && !w.needsBareTrial(now) {
 		return nil
 	}
+	// The least round trips were then measured in that queue, and would hide what padding adds to it. Where many validators share
+	// the link, all would widen theirs to the full, and keep it full for half a minute.
+	w.uplink.isCrowded = w.uplink.proven == 0 && w.Pace.WasQueued()
 	w.timedUsual = min(w.timedUsual, w.Pace.Usual())
 	if burst = w.uplink.send(burst, now-w.uplink.sentAt >= w.trialGap(), now); w.uplink.sentAt == now {
 		w.timedBytes, w.timedUsual = max(w.bytes, w.lastBytes), w.Pace.Usual()

@@ -45,6 +45,8 @@ type uplink struct {
 	// isBare means that the newest trial is such a one, and isWidening that the last was too short to go by.
 	padding            int
 	isBare, isWidening bool
+	// isCrowded means that the link was full before it was ever timed, so that padding must not widen.
+	isCrowded bool
 }
 
 // A probe is one peer's part in a trial. Its weight is 1, or the peer's share of the draws if that is more.
@@ -175,7 +177,7 @@ func (u *uplink) conclude(now time.Duration) bool {
 		passed += float64(each.padding)
 		if count += each.weight; count >= quickest {
 			u.probes, u.overdue = nil, 0
-			if u.isWidening = u.mayWiden(each); u.isWidening {
+			if u.isWidening = u.isBare && !u.isCrowded && u.padding < mostPadding && each.delay < longestPadding/paddingGrowth+2*u.handing; u.isWidening {
 				u.padding *= paddingGrowth
 				return false
 			}
@@ -184,14 +186,6 @@ func (u *uplink) conclude(now time.Duration) bool {
 		}
 	}
 	return false
-}
-
-// mayWiden reports whether the probe that has decided a trial leaves time for more padding.
-//
-// A round trip that no distance explains was measured in a queue, and hides what padding adds to that. Where many validators
-// share the link, all would widen theirs to the full, and keep it full for half a minute.
-func (u *uplink) mayWiden(last probe) bool {
-	return u.isBare && u.padding < mostPadding && last.trip <= pace.LongestTrip && last.delay < longestPadding/paddingGrowth+2*u.handing
 }
 
 // take goes by the second best of the last trials, since a lost packet or a queue at the other end only ever makes one slower.

@@ -63,6 +63,7 @@ type Pace struct {
 	lag, wokeAt time.Duration
 	// queue is how much longer than any distance explains the peers' answers have lately taken, and likelyQueue a quicker guess at that.
 	queue, likelyQueue time.Duration
+	wasQueued          bool
 	quick
 }
 

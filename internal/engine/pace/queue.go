@@ -12,7 +12,11 @@ const mostQueue = 3 * GiveUpAfter
 // by what is sure. To ask fewer peers costs little if it was a mistake, and cannot wait for the proof.
 func (p *Pace) SetAnswerTimes(sure, likely time.Duration) {
 	p.queue, p.likelyQueue = min(max(sure-LongestTrip, 0), mostQueue), max(likely-LongestTrip, 0)
+	p.wasQueued = p.wasQueued || p.IsQueued()
 }
+
+// WasQueued reports whether IsQueued has held at any time since the node started.
+func (p *Pace) WasQueued() bool { return p.wasQueued }
 
 // IsQueued reports whether answers are later than distance can make them.
 func (p *Pace) IsQueued() bool { return p.queue > 0 }
