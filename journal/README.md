@@ -577,6 +577,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [many-addresses-take-strangers-places](bug-many-addresses-take-strangers-places.md), [misled-profile-keeps-false-block](bug-misled-profile-keeps-false-block.md), [mute-host-noticed-late](bug-mute-host-noticed-late.md),
   [name-returns-skips-deposits](bug-name-returns-skips-deposits.md), [old-cut-lengthens-waits](bug-old-cut-lengthens-waits.md), [one-payment-counts-for-two-rows](bug-one-payment-counts-for-two-rows.md),
   [pool-frozen-before-upgrade](bug-pool-frozen-before-upgrade.md), [read-error-hides-block](bug-read-error-hides-block.md), [restarts-slow-full-machine](bug-restarts-slow-full-machine.md),
+  [long-waits-near-capacity](bug-long-waits-near-capacity.md),
   [returned-validator-called-down](bug-returned-validator-called-down.md), [small-bids-outlast-their-life](bug-small-bids-outlast-their-life.md), [sound-homes-wait](bug-sound-homes-wait.md),
   [strangers-cut-host-from-signer](bug-strangers-cut-host-from-signer.md), [two-dead-resolvers-fail-commands](bug-two-dead-resolvers-fail-commands.md), [uncovered-bids-drain-one-a-block](bug-uncovered-bids-drain-one-a-block.md),
   [unread-original-forks](bug-unread-original-forks.md), [vote-gives-up-locked-block](bug-vote-gives-up-locked-block.md), [withheld-interest-stays](bug-withheld-interest-stays.md),
@@ -592,7 +593,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [restart-passes-unconfinable-program](bug-restart-passes-unconfinable-program.md), [unconfinable-host-runs-module](bug-unconfinable-host-runs-module.md), [url-name-printed](bug-url-name-printed.md),
   [wrong-file-prints-private-key](bug-wrong-file-prints-private-key.md)
 - **Standbys and remote signers:**
-  [unlinked-standbys-take-over-slowly](bug-unlinked-standbys-take-over-slowly.md),
+  [unlinked-standbys-take-over-slowly](bug-unlinked-standbys-take-over-slowly.md), [takeover-waits-for-checkpoint](bug-takeover-waits-for-checkpoint.md),
   [frozen-supervisor-keeps-node-linked](bug-frozen-supervisor-keeps-node-linked.md), [standbys-lack-voted-block](bug-standbys-lack-voted-block.md),
   [crashing-host-wait-never-doubles](bug-crashing-host-wait-never-doubles.md), [cut-off-hosts-keep-shift](bug-cut-off-hosts-keep-shift.md), [export-blocks-failover](bug-export-blocks-failover.md),
   [frozen-supervisor-hangs-commands](bug-frozen-supervisor-hangs-commands.md), [host-backup-from-before-signer](bug-host-backup-from-before-signer.md), [hung-disk-keeps-shift](bug-hung-disk-keeps-shift.md),

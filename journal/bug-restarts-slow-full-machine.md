@@ -16,4 +16,4 @@
 | --- | --- |
 | 52 validators behind one link did not recover | [Mended](bug-stall-keeps-link-full.md) |
 | A node flushed each block that it caught up on | [Mended, but for flushes of 900 ms](bug-slow-flush-banned-on-quick-ledger.md), which have an expected failure |
-| Just under capacity, waits are longer than in 0.3.0 | [Not measured again](a-late-leader-is-not-dead.md#what-is-left). It compares two releases' speed on real machines, so no test shows it |
+| Just under capacity, waits are longer than in 0.3.0 | [An open bug](bug-long-waits-near-capacity.md), with an expected failure |

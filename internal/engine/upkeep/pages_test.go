@@ -333,3 +333,17 @@ func TestADamagedPageWithTheValidatorSetIsLeftToPeers(t *testing.T) {
 		require.True(expected, s.HoldsBlocks(), "the state has been rebuilt")
 	})
 }
+
+// At a change of shift the engine interrupts its snapshots, and the node then waits for every chore.
+func TestAChangeOfShiftWaitsForNoCheckpoint(t *testing.T) {
+	fs := pagedDisk(t)
+	s := restart(t, fs, true, 10)
+	s.block()
+	s.block()
+	require.NotEmpty(t, s.savings)
+	flushes := fs.Flushes()
+	s.Snapshots.Interrupt()
+	s.doChores()
+	require.NoError(t, s.failure)
+	knownbug.Expect(t, "takeover-waits-for-checkpoint", func(t require.TestingT) { require.Equal(t, flushes, fs.Flushes()) })
+}
