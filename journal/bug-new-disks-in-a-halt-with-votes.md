@@ -1,6 +1,6 @@
 # New disks during a halt that left votes stop the ledger
 
-**Now a limit:** see [why no rule mends it](#why-no-rule-mends-it).
+**Now a limit, but for one open case:** see [why no rule mends it](#why-no-rule-mends-it).
 
 **Narrowed** by [the signer](signer.md#the-known-bugs). Losing `data/` no longer causes it. It remains for a validator that loses its signer's record too, and [then only](restored-locks.md#the-same-idea-widens-r7) while the round cannot end or has a lock.
 
@@ -21,4 +21,4 @@ What is left is a quorum that loses its records during one outage. Take A, B, C 
 In the other they make none, and their disks die. All four then hold the same bytes in both. A rule that goes on in the second history forks the first, though nobody has lied.
 
 The proof does not cover a network that drops every vote and delivers every status, as the old test's did. There the first new disk might learn enough from the other three.
-Votes and statuses share one connection, so we added no rule for that. `TestAQuorumThatLosesItsRecordsWhileNoVoteGetsThroughWaitsForAnOperator` keeps that case, and expects the wait.
+Votes and statuses share one connection, so we added no rule for that. That case is open. Its test demanded the wait for a time, and is expected to fail again, as `TestValidatorsGetNewDisksInTurnWhileOnlyVotesAreLost`.

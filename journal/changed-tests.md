@@ -144,7 +144,7 @@ Two older changes were questioned, and both follow a decision about the product:
 - The test of a lost signing key no longer sees `rotate-key` refuse, because the command now allows the harmless case.
   `TestALostKeyIsNotReplacedWhileALedgerWaitsForIt` demands the refusal in both harmful ones.
 - `TestAQuorumThatLosesItsRecordsWhileNoVoteGetsThroughWaitsForAnOperator` demands a wait that was once listed as a bug. [No rule can end that wait safely](bug-new-disks-in-a-halt-with-votes.md#why-no-rule-mends-it),
-  and the known issues list it as a limit. The part that could be mended has its own test, which demands that the validators recover.
+  and the known issues list it as a limit. The part that could be mended has its own test, which demands that the validators recover. The case that the proof misses has since been reopened.
 
 ## A refusal that comes late
 

@@ -11,4 +11,4 @@ A review of the history listed changes that had made a test or a promise easier.
 | Two tests wait for a ledger's end before an export that must be final | Stays. The export waits only 10 s for the closings, so without that they would assert on the machine's speed |
 | A validator with a new disk was expected not to recover in a halt after a failover | [Fixed](bug-move-after-failover-never-resumes.md). On a retired ledger it still does not close, [for a reason](bug-move-after-failover-never-closes.md) |
 | An outage from before version 4 spares some holders | Stays, by [its proof](onsets-before-version-4.md). That leaves out a window without any attendance, for which a fix was tried and undone |
-| A quorum that loses its records waits for an operator | Stays, by [its proof](bug-new-disks-in-a-halt-with-votes.md#why-no-rule-mends-it). That does not cover a network which drops every vote and delivers every status. The case is still tested, with the wait as its outcome |
+| A quorum that loses its records waits for an operator | Stays, by [its proof](bug-new-disks-in-a-halt-with-votes.md#why-no-rule-mends-it). That does not cover a network which drops every vote and delivers every status. That case is an open bug again, with its expected failure |

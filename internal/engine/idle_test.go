@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 	"harbor/light"
@@ -140,15 +141,15 @@ func TestValidatorsGetNewDisksInTurnDuringAHaltThatLeftVotes(t *testing.T) {
 	}
 }
 
-// For all that the fourth knows, the three have made a block final without it.
-func TestAQuorumThatLosesItsRecordsWhileNoVoteGetsThroughWaitsForAnOperator(t *testing.T) {
+// Statuses still get through, so the first new disk might learn enough from the other three.
+func TestValidatorsGetNewDisksInTurnWhileOnlyVotesAreLost(t *testing.T) {
 	c := haltWithout(t, chain.KindSkip)
 	all := wipeInTurn(c, func() {})
 	c.loses = nil
 	c.pass(20 * time.Second)
-	for _, recovered := range all {
-		require.False(t, recovered())
-	}
+	knownbug.Expect(t, "new-disks-in-a-halt-with-votes", func(t require.TestingT) {
+		require.True(t, slices.ContainsFunc(all, func(recovered func() bool) bool { return recovered() }), "three of four are under R4, so R5 lets nobody sign")
+	})
 }
 
 func TestAStandbyGetsOverALossInAHaltThatLeftLocksOnceVotesArrive(t *testing.T) {
