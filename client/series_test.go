@@ -60,7 +60,8 @@ func TestACancelledSeriesHandsBackWhatItSigned(t *testing.T) {
 	quill := w.quill()
 	ctx, cancel := context.WithCancel(t.Context())
 	lieIn(func(*harborv1.Progress) { cancel() })(w.bad)
-	_, err := quill.SendSeries(ctx, alice, payments300()[:3])
+	// If this node were late, the other would save the series before it is cancelled.
+	_, err := quill.At(w.bad.URL).SendSeries(ctx, alice, payments300()[:3])
 	require.ErrorAs(t, err, new(*client.Undecided))
 	stop, _ := errors.AsType[*client.SeriesError](err)
 

@@ -197,3 +197,13 @@ A model that wrote none of these changes compared each with what it replaced.
 | The audit's `excused_test.go` | A set-up moved into a helper, with the same steps and assertions | |
 | [The mesh's harness](bug-flaky-mesh-harness.md) | As strict | |
 | The promise about a late block that hides a takeover | Stronger, since it now excepts only a slow clock. Both clients check the lease by their clock, and a ledger is retired a `maturity_period` after its lease at the earliest | |
+| `TestBidsThatWaitForTheirSendersFundsLeashOthersOnlyBriefly` | It now loses forwards to keep its bids waiting, and asserts the same. It fails if a waiting bid counts as waste in every block, which was planted | |
+| `TestAFileWhoseRowsWereAllRefusedMayChangeOnceTheyHaveExpired` | Its first run no longer goes through the command. `TestOfRunsOfOneFileThatStartTogetherOnlyOneSends` still demands the command's refusal and its marker | |
+| `TestARowIsNotPaidByAReplacedBlockThatHasBeenPruned` | Five cases for one, but beneath `Settle`. Two other tests demand that `Settle` makes that check | |
+| `TestValidatorsGetNewDisksInTurnWhileOnlyVotesAreLost` | A demand for a wait became an expected failure. It still fails if any of the three signs | |
+
+### A series that was saved before it was cancelled
+
+`TestACancelledSeriesHandsBackWhatItSigned` cancels at the first node's first answer. If that node was 500 ms late, the other rightly saved the whole series, so the test asserted on speed.
+It now sends the series to the first node alone, and asserts the same. With one call in eight delayed by about a second, it failed 9 runs of 40 before, and none of 40 since.
+No other test of `client`, `cli` or `payouts` failed in a run with those delays.
