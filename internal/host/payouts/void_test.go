@@ -138,3 +138,26 @@ func TestAReaderMissesNoDepositInABlockThatReplacesOneThatItHasRead(t *testing.T
 	amounts, _ = deposits(7000, stored)
 	knownbug.Expect(t, "cursor-skips-replaced-block", func(t require.TestingT) { require.Contains(t, amounts, uint64(7000)) })
 }
+
+func TestAnOldBatchRunsAgainAtANodeThatNeverHadItsBlock(t *testing.T) {
+	n, quill := quillInAWindow(t)
+	b, sign := searchedBatch(t, toBob(n.Checkpoint().Network, 1), quill)
+	require.NoError(t, b.prepare(b.due(), sign))
+	var noted *chain.Header
+	n.Edit(func(n *ledgertest.Network) {
+		ledger := n.Consumer("quill")
+		ledger.Pool(b.Payments[0].open)
+		n.Step()
+		noted = ledger.HeaderAt(ledger.Head().Height)
+		n.Run(5 * chain.Second)
+	})
+	b.Payments[0].payAt(1, noted.Height)
+	b.Payments[0].savedAt = noted.Time
+	require.NoError(t, b.reopenVoid(t.Context(), quill))
+	profile := client.Profile{Network: n.Checkpoint().Network, Checkpoint: n.Checkpoint(), Providers: []string{n.Serve("provider").URL}}
+	hasty, err := client.New(profile, client.Options{Patience: time.Second})
+	require.NoError(t, err)
+	t.Cleanup(hasty.Close)
+	err = b.reopenVoid(t.Context(), hasty.Open("quill", 1, 1).At(n.NewNode("quill", noted.Height+2).Serve().URL))
+	knownbug.Expect(t, "old-batch-fails-at-late-follower", func(t require.TestingT) { require.NoError(t, err) })
+}
