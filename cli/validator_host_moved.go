@@ -26,6 +26,8 @@ type records struct {
 	alone func(context.Context, signed.Ledger, func(signed.Ledger) error) error
 	// newest returns the height of the last block that the validator would go on from.
 	newest func(context.Context, *chain.Genesis) (uint64, error)
+	// mayLackLedgers is for a remote signer, which knows a ledger only once a host has connected for it.
+	mayLackLedgers bool
 }
 
 // A recordFinder takes the name of a devnet's validator, or none.
@@ -39,7 +41,7 @@ func (p *program) validatorsRecords(name string) (*records, error) {
 	if h.Signer != "" {
 		return nil, errors.New("this validator's records are with its remote signer; there, use `harbor signer moved` or `harbor signer abandon`")
 	}
-	return &records{h.Home, h.Ledgers, func(genesis *chain.Genesis) (signed.Ledger, error) { return h.Signed(h.Home, genesis), nil }, h.changeRecord, h.newestBlock}, nil
+	return &records{h.Home, h.Ledgers, func(genesis *chain.Genesis) (signed.Ledger, error) { return h.Signed(h.Home, genesis), nil }, h.changeRecord, h.newestBlock, false}, nil
 }
 
 func (p *program) signersRecords(name string) (*records, error) {
@@ -56,7 +58,7 @@ func (p *program) signersRecords(name string) (*records, error) {
 		alone: func(_ context.Context, record signed.Ledger, change func(signed.Ledger) error) error {
 			return change(record)
 		},
-		newest: p.newestServed,
+		newest: p.newestServed, mayLackLedgers: true,
 	}, nil
 }
 
@@ -178,9 +180,5 @@ func (h *host) changeRecord(ctx context.Context, record signed.Ledger, change fu
 	if node == nil || node.Held {
 		return change(record)
 	}
-	ledger := fmt.Sprint(uint64(id))
-	if err = h.control().Hold(ctx, ledger); err == nil {
-		err = change(record)
-	}
-	return errors.Join(err, h.control().Release(context.WithoutCancel(ctx), ledger))
+	return h.control().HoldDuring(ctx, fmt.Sprint(uint64(id)), func() error { return change(record) })
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"harbor/chain"
+	"harbor/client"
 )
 
 // readers say how far other ledgers have read one, by their names. Those in unknown could not be asked.
@@ -18,36 +19,57 @@ type readers struct {
 
 // readersOf comes before a command gives up blocks, since another ledger may have acted on them.
 func (p *program) readersOf(ctx context.Context, r *records, genesis *chain.Genesis) (readers, error) {
-	known, err := r.known()
+	c, err := p.Connect()
 	if err != nil {
 		return readers{}, err
 	}
-	// Only the newest ledger in a slot can be running.
-	others := map[uint8]*chain.Genesis{}
-	for _, other := range known {
-		if (other.Ledger == chain.ProviderID) != (genesis.Ledger == chain.ProviderID) {
-			others[other.Slot] = other
+	found := readers{heights: map[string]uint64{}}
+	others := []*client.Ledger{c.Open(chain.ProviderName, chain.ProviderID, 0)}
+	if genesis.Ledger == chain.ProviderID {
+		known, err := r.known()
+		if err != nil {
+			return readers{}, err
+		}
+		var isListed bool
+		if others, isListed = consumersOf(ctx, c, known); !isListed && r.mayLackLedgers {
+			found.unknown = append(found.unknown, "any consumer that this signer has not met")
 		}
 	}
-	found := readers{heights: map[string]uint64{}}
-	for _, slot := range slices.Sorted(maps.Keys(others)) {
-		if height, err := p.heightReadBy(ctx, others[slot], genesis.Ledger); err != nil {
-			found.unknown = append(found.unknown, others[slot].Name)
+	for _, other := range others {
+		if height, err := heightReadBy(ctx, c, other, genesis.Ledger); err != nil {
+			found.unknown = append(found.unknown, other.Name())
 		} else {
-			found.heights[others[slot].Name] = height
+			found.heights[other.Name()] = max(found.heights[other.Name()], height)
 		}
 	}
 	return found, ctx.Err()
 }
 
-func (p *program) heightReadBy(ctx context.Context, reader *chain.Genesis, read chain.LedgerID) (uint64, error) {
-	c, err := p.Connect()
-	if err != nil {
-		return 0, err
+// consumersOf returns those that may be running. A home may lack some, and so may a provider that has lost blocks, so both count.
+func consumersOf(ctx context.Context, c *client.Client, known []*chain.Genesis) (consumers []*client.Ledger, isListed bool) {
+	// Only the newest ledger in a slot can be running.
+	newest := map[uint8]*chain.Genesis{}
+	for _, genesis := range known {
+		if genesis.Ledger != chain.ProviderID {
+			newest[genesis.Slot] = genesis
+		}
 	}
+	for _, slot := range slices.Sorted(maps.Keys(newest)) {
+		consumers = append(consumers, c.Open(newest[slot].Name, newest[slot].Ledger, slot))
+	}
+	claimed, err := c.ClaimedConsumers(ctx)
+	for _, other := range claimed {
+		if !slices.ContainsFunc(known, func(genesis *chain.Genesis) bool { return genesis.Ledger == other.Domain().Ledger }) {
+			consumers = append(consumers, other)
+		}
+	}
+	return consumers, err == nil
+}
+
+func heightReadBy(ctx context.Context, c *client.Client, reader *client.Ledger, read chain.LedgerID) (uint64, error) {
 	// Nothing can be proven while the provider waits, if only for its stopped signer. A node that overstates only makes the command refuse.
-	height, err := c.Open(reader.Name, reader.Ledger, reader.Slot).HeightRead(ctx, read)
-	if err != nil && reader.Ledger == chain.ProviderID {
+	height, err := reader.HeightRead(ctx, read)
+	if err != nil && reader.Domain().Ledger == chain.ProviderID {
 		// Its nodes may be of an older release, or have done with that consumer.
 		record, err := c.Record(ctx, read)
 		return record.ReportedHeight, err

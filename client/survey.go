@@ -60,6 +60,38 @@ func (l *Ledger) HeightRead(ctx context.Context, other chain.LedgerID) (height u
 	return height, nil
 }
 
+// ClaimedConsumers returns each consumer that any node of the provider calls running or retiring. That is unproven, so it
+// works while the provider waits, and the profile learns nothing from it. It fails if no node that has run its log says.
+func (c *Client) ClaimedConsumers(ctx context.Context) (claimed []*Ledger, _ error) {
+	type claim struct {
+		name string
+		Known
+	}
+	var mu sync.Mutex
+	var isSaid bool
+	seen, all := map[claim]bool{}, c.anyProvider.everywhere()
+	all.pool.AskAll(ctx, func(ctx context.Context, n *nodes.Node) {
+		m, err := all.pool.StatusFor(ctx, n, &harborv1.GetStatusRequest{ListConsumers: true})
+		if err != nil || m.Consumers == nil || len(m.Consumers.Entries) >= chain.MaxLedgers {
+			return
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		isSaid = isSaid || m.Node.GetCaughtUp() || m.Height >= m.LogHeight
+		for _, entry := range m.Consumers.Entries {
+			one := claim{entry.Name, Known{ID: chain.LedgerID(entry.LedgerId), Slot: uint8(entry.Slot)}}
+			if !seen[one] && entry.Slot < chain.MaxLedgers && chain.CheckName(entry.Name) == nil {
+				seen[one] = true
+				claimed = append(claimed, c.newLedger(c.nodesOf(one.name, one.Known).At()).everywhere())
+			}
+		}
+	})
+	if !isSaid {
+		return claimed, errors.New("no node of the provider lists its consumers")
+	}
+	return claimed, nil
+}
+
 // Newest asks every node for its newest block, and returns the highest. It is for saving what is left of a ledger whose
 // validators are gone. A silent node may hold a later block, which only Standing rules out.
 func (l *Ledger) Newest(ctx context.Context) (*Header, error) {

@@ -10,4 +10,4 @@
 
 **Test.** `TestAHoldOutlastsItsSupervisorUntilARelease`. `TestDamagedGenesesAndFirstStatesAreFetchedAgain` had relied on the bug, and now releases its nodes.
 
-**Cost.** A stop and a start no longer release anything. A home that was copied whole during a hold starts held.
+**Cost.** A stop and a start no longer release anything. A home that was copied whole during a hold started held, until [a later fix](bug-backup-brings-its-hold.md).

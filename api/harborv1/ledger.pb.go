@@ -26,7 +26,9 @@ const (
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Asks the provider for read_height of this consumer.
-	ConsumerId    uint32 `protobuf:"varint,1,opt,name=consumer_id,json=consumerId,proto3" json:"consumer_id,omitempty"`
+	ConsumerId uint32 `protobuf:"varint,1,opt,name=consumer_id,json=consumerId,proto3" json:"consumer_id,omitempty"`
+	// Asks the provider for consumers.
+	ListConsumers bool `protobuf:"varint,2,opt,name=list_consumers,json=listConsumers,proto3" json:"list_consumers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -68,6 +70,13 @@ func (x *GetStatusRequest) GetConsumerId() uint32 {
 	return 0
 }
 
+func (x *GetStatusRequest) GetListConsumers() bool {
+	if x != nil {
+		return x.ListConsumers
+	}
+	return false
+}
+
 type GetStatusResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Network  string                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
@@ -104,7 +113,9 @@ type GetStatusResponse struct {
 	// The newest block in this node's log. While that is above height, the node has yet to run blocks that it holds.
 	LogHeight uint64 `protobuf:"varint,21,opt,name=log_height,json=logHeight,proto3" json:"log_height,omitempty"`
 	// The newest block of the request's consumer that the provider has read, if it still takes that one's packets.
-	ReadHeight    *uint64 `protobuf:"varint,22,opt,name=read_height,json=readHeight,proto3,oneof" json:"read_height,omitempty"`
+	ReadHeight *uint64 `protobuf:"varint,22,opt,name=read_height,json=readHeight,proto3,oneof" json:"read_height,omitempty"`
+	// Those that are running or retiring, as of height.
+	Consumers     *ConsumerList `protobuf:"bytes,23,opt,name=consumers,proto3" json:"consumers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +304,57 @@ func (x *GetStatusResponse) GetReadHeight() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetConsumers() *ConsumerList {
+	if x != nil {
+		return x.Consumers
+	}
+	return nil
+}
+
+type ConsumerList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*ConsumerList_Entry  `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsumerList) Reset() {
+	*x = ConsumerList{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsumerList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsumerList) ProtoMessage() {}
+
+func (x *ConsumerList) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsumerList.ProtoReflect.Descriptor instead.
+func (*ConsumerList) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ConsumerList) GetEntries() []*ConsumerList_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The round being voted on.
@@ -328,7 +390,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[2]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +402,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[2]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +415,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeStatus) GetRound() uint32 {
@@ -480,7 +542,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[3]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +554,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[3]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +567,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Closing) GetKey() string {
@@ -530,7 +592,7 @@ type GetApplicationRequest struct {
 
 func (x *GetApplicationRequest) Reset() {
 	*x = GetApplicationRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[4]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +604,7 @@ func (x *GetApplicationRequest) String() string {
 func (*GetApplicationRequest) ProtoMessage() {}
 
 func (x *GetApplicationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[4]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +617,7 @@ func (x *GetApplicationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetApplicationRequest.ProtoReflect.Descriptor instead.
 func (*GetApplicationRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 type GetApplicationResponse struct {
@@ -570,7 +632,7 @@ type GetApplicationResponse struct {
 
 func (x *GetApplicationResponse) Reset() {
 	*x = GetApplicationResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[5]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +644,7 @@ func (x *GetApplicationResponse) String() string {
 func (*GetApplicationResponse) ProtoMessage() {}
 
 func (x *GetApplicationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[5]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +657,7 @@ func (x *GetApplicationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetApplicationResponse.ProtoReflect.Descriptor instead.
 func (*GetApplicationResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetApplicationResponse) GetDescriptionJson() string {
@@ -623,7 +685,7 @@ type Endorsement struct {
 
 func (x *Endorsement) Reset() {
 	*x = Endorsement{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[6]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +697,7 @@ func (x *Endorsement) String() string {
 func (*Endorsement) ProtoMessage() {}
 
 func (x *Endorsement) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[6]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +710,7 @@ func (x *Endorsement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endorsement.ProtoReflect.Descriptor instead.
 func (*Endorsement) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Endorsement) GetKey() string {
@@ -673,7 +735,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[7]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +747,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[7]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +760,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 type GetGenesisResponse struct {
@@ -710,7 +772,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[8]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +784,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[8]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +797,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetGenesisResponse) GetGenesis() *Genesis {
@@ -759,7 +821,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[9]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +833,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[9]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +846,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubmitRequest) GetTransactions() [][]byte {
@@ -829,7 +891,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[10]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +903,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[10]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +916,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchRequest) GetTransactions() [][]byte {
@@ -924,7 +986,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[11]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +998,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[11]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1011,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetAnswersRequest() bool {
@@ -1048,7 +1110,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[12]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1122,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[12]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1135,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Refusal) GetIndex() uint32 {
@@ -1129,7 +1191,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[13]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1203,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[13]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1216,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Receipts) GetBlock() *CertifiedHeader {
@@ -1203,7 +1265,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[14]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1277,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[14]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1290,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetTransactionRequest) GetId() string {
@@ -1259,7 +1321,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[15]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1333,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[15]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1346,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetTransactionResponse) GetStatus() string {
@@ -1339,7 +1401,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[16]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1413,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[16]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1426,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Transaction) GetId() string {
@@ -1455,7 +1517,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[17]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1529,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[17]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1542,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Operation) GetKind() string {
@@ -1509,7 +1571,7 @@ type SimulateRequest struct {
 
 func (x *SimulateRequest) Reset() {
 	*x = SimulateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1583,7 @@ func (x *SimulateRequest) String() string {
 func (*SimulateRequest) ProtoMessage() {}
 
 func (x *SimulateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1596,7 @@ func (x *SimulateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SimulateRequest.ProtoReflect.Descriptor instead.
 func (*SimulateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SimulateRequest) GetTransaction() []byte {
@@ -1570,7 +1632,7 @@ type SimulateResponse struct {
 
 func (x *SimulateResponse) Reset() {
 	*x = SimulateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1644,7 @@ func (x *SimulateResponse) String() string {
 func (*SimulateResponse) ProtoMessage() {}
 
 func (x *SimulateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1657,7 @@ func (x *SimulateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SimulateResponse.ProtoReflect.Descriptor instead.
 func (*SimulateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SimulateResponse) GetResult() *Result {
@@ -1652,7 +1714,7 @@ type GetStandingRequest struct {
 
 func (x *GetStandingRequest) Reset() {
 	*x = GetStandingRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1726,7 @@ func (x *GetStandingRequest) String() string {
 func (*GetStandingRequest) ProtoMessage() {}
 
 func (x *GetStandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1739,7 @@ func (x *GetStandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingRequest.ProtoReflect.Descriptor instead.
 func (*GetStandingRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStandingRequest) GetNonce() string {
@@ -1707,7 +1769,7 @@ type GetStandingResponse struct {
 
 func (x *GetStandingResponse) Reset() {
 	*x = GetStandingResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1781,7 @@ func (x *GetStandingResponse) String() string {
 func (*GetStandingResponse) ProtoMessage() {}
 
 func (x *GetStandingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1794,7 @@ func (x *GetStandingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingResponse.ProtoReflect.Descriptor instead.
 func (*GetStandingResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStandingResponse) GetBlock() *CertifiedHeader {
@@ -1767,7 +1829,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1841,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1854,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Step) GetBefore() []byte {
@@ -1824,7 +1886,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1898,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1911,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Whereabouts) GetKey() string {
@@ -1901,7 +1963,7 @@ type GetHeaderRequest struct {
 
 func (x *GetHeaderRequest) Reset() {
 	*x = GetHeaderRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +1975,7 @@ func (x *GetHeaderRequest) String() string {
 func (*GetHeaderRequest) ProtoMessage() {}
 
 func (x *GetHeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +1988,7 @@ func (x *GetHeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeaderRequest.ProtoReflect.Descriptor instead.
 func (*GetHeaderRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetHeaderRequest) GetHeight() uint64 {
@@ -1959,7 +2021,7 @@ type GetHeaderResponse struct {
 
 func (x *GetHeaderResponse) Reset() {
 	*x = GetHeaderResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2033,7 @@ func (x *GetHeaderResponse) String() string {
 func (*GetHeaderResponse) ProtoMessage() {}
 
 func (x *GetHeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2046,7 @@ func (x *GetHeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeaderResponse.ProtoReflect.Descriptor instead.
 func (*GetHeaderResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetHeaderResponse) GetBlock() *CertifiedHeader {
@@ -2004,7 +2066,7 @@ type StreamHeadersRequest struct {
 
 func (x *StreamHeadersRequest) Reset() {
 	*x = StreamHeadersRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2078,7 @@ func (x *StreamHeadersRequest) String() string {
 func (*StreamHeadersRequest) ProtoMessage() {}
 
 func (x *StreamHeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2091,7 @@ func (x *StreamHeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHeadersRequest.ProtoReflect.Descriptor instead.
 func (*StreamHeadersRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StreamHeadersRequest) GetFromHeight() uint64 {
@@ -2048,7 +2110,7 @@ type StreamHeadersResponse struct {
 
 func (x *StreamHeadersResponse) Reset() {
 	*x = StreamHeadersResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2122,7 @@ func (x *StreamHeadersResponse) String() string {
 func (*StreamHeadersResponse) ProtoMessage() {}
 
 func (x *StreamHeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2135,7 @@ func (x *StreamHeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHeadersResponse.ProtoReflect.Descriptor instead.
 func (*StreamHeadersResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StreamHeadersResponse) GetBlock() *CertifiedHeader {
@@ -2092,7 +2154,7 @@ type GetMilestoneRequest struct {
 
 func (x *GetMilestoneRequest) Reset() {
 	*x = GetMilestoneRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2166,7 @@ func (x *GetMilestoneRequest) String() string {
 func (*GetMilestoneRequest) ProtoMessage() {}
 
 func (x *GetMilestoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2179,7 @@ func (x *GetMilestoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMilestoneRequest.ProtoReflect.Descriptor instead.
 func (*GetMilestoneRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetMilestoneRequest) GetHeight() uint64 {
@@ -2140,7 +2202,7 @@ type GetMilestoneResponse struct {
 
 func (x *GetMilestoneResponse) Reset() {
 	*x = GetMilestoneResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2214,7 @@ func (x *GetMilestoneResponse) String() string {
 func (*GetMilestoneResponse) ProtoMessage() {}
 
 func (x *GetMilestoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2227,7 @@ func (x *GetMilestoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMilestoneResponse.ProtoReflect.Descriptor instead.
 func (*GetMilestoneResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetMilestoneResponse) GetBlock() *CertifiedHeader {
@@ -2193,7 +2255,7 @@ type GetAncestorsRequest struct {
 
 func (x *GetAncestorsRequest) Reset() {
 	*x = GetAncestorsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2267,7 @@ func (x *GetAncestorsRequest) String() string {
 func (*GetAncestorsRequest) ProtoMessage() {}
 
 func (x *GetAncestorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2280,7 @@ func (x *GetAncestorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestorsRequest.ProtoReflect.Descriptor instead.
 func (*GetAncestorsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetAncestorsRequest) GetHeight() uint64 {
@@ -2245,7 +2307,7 @@ type GetAncestorsResponse struct {
 
 func (x *GetAncestorsResponse) Reset() {
 	*x = GetAncestorsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2319,7 @@ func (x *GetAncestorsResponse) String() string {
 func (*GetAncestorsResponse) ProtoMessage() {}
 
 func (x *GetAncestorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2332,7 @@ func (x *GetAncestorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestorsResponse.ProtoReflect.Descriptor instead.
 func (*GetAncestorsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetAncestorsResponse) GetHeaders() [][]byte {
@@ -2298,7 +2360,7 @@ type GetBlocksRequest struct {
 
 func (x *GetBlocksRequest) Reset() {
 	*x = GetBlocksRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2372,7 @@ func (x *GetBlocksRequest) String() string {
 func (*GetBlocksRequest) ProtoMessage() {}
 
 func (x *GetBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2385,7 @@ func (x *GetBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlocksRequest.ProtoReflect.Descriptor instead.
 func (*GetBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetBlocksRequest) GetFromHeight() uint64 {
@@ -2379,7 +2441,7 @@ type GetBlocksResponse struct {
 
 func (x *GetBlocksResponse) Reset() {
 	*x = GetBlocksResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2453,7 @@ func (x *GetBlocksResponse) String() string {
 func (*GetBlocksResponse) ProtoMessage() {}
 
 func (x *GetBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2466,7 @@ func (x *GetBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlocksResponse.ProtoReflect.Descriptor instead.
 func (*GetBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetBlocksResponse) GetBlocks() []*EncodedBlock {
@@ -2436,7 +2498,7 @@ type EncodedBlock struct {
 
 func (x *EncodedBlock) Reset() {
 	*x = EncodedBlock{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2510,7 @@ func (x *EncodedBlock) String() string {
 func (*EncodedBlock) ProtoMessage() {}
 
 func (x *EncodedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2523,7 @@ func (x *EncodedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedBlock.ProtoReflect.Descriptor instead.
 func (*EncodedBlock) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EncodedBlock) GetBlock() *CertifiedHeader {
@@ -2505,7 +2567,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2579,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2592,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -2572,7 +2634,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2646,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2659,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetBlockResponse) GetBlock() *CertifiedHeader {
@@ -2652,7 +2714,7 @@ type GetValidatorsRequest struct {
 
 func (x *GetValidatorsRequest) Reset() {
 	*x = GetValidatorsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2726,7 @@ func (x *GetValidatorsRequest) String() string {
 func (*GetValidatorsRequest) ProtoMessage() {}
 
 func (x *GetValidatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2739,7 @@ func (x *GetValidatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValidatorsRequest.ProtoReflect.Descriptor instead.
 func (*GetValidatorsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetValidatorsRequest) GetHeight() uint64 {
@@ -2698,7 +2760,7 @@ type GetValidatorsResponse struct {
 
 func (x *GetValidatorsResponse) Reset() {
 	*x = GetValidatorsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2772,7 @@ func (x *GetValidatorsResponse) String() string {
 func (*GetValidatorsResponse) ProtoMessage() {}
 
 func (x *GetValidatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2785,7 @@ func (x *GetValidatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValidatorsResponse.ProtoReflect.Descriptor instead.
 func (*GetValidatorsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetValidatorsResponse) GetHeight() uint64 {
@@ -2750,7 +2812,7 @@ type GetAttendanceRequest struct {
 
 func (x *GetAttendanceRequest) Reset() {
 	*x = GetAttendanceRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2824,7 @@ func (x *GetAttendanceRequest) String() string {
 func (*GetAttendanceRequest) ProtoMessage() {}
 
 func (x *GetAttendanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2837,7 @@ func (x *GetAttendanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttendanceRequest.ProtoReflect.Descriptor instead.
 func (*GetAttendanceRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetAttendanceRequest) GetCount() uint32 {
@@ -2797,7 +2859,7 @@ type GetAttendanceResponse struct {
 
 func (x *GetAttendanceResponse) Reset() {
 	*x = GetAttendanceResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2871,7 @@ func (x *GetAttendanceResponse) String() string {
 func (*GetAttendanceResponse) ProtoMessage() {}
 
 func (x *GetAttendanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2884,7 @@ func (x *GetAttendanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttendanceResponse.ProtoReflect.Descriptor instead.
 func (*GetAttendanceResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetAttendanceResponse) GetFromHeight() uint64 {
@@ -2860,7 +2922,7 @@ type Attendance struct {
 
 func (x *Attendance) Reset() {
 	*x = Attendance{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2934,7 @@ func (x *Attendance) String() string {
 func (*Attendance) ProtoMessage() {}
 
 func (x *Attendance) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2947,7 @@ func (x *Attendance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attendance.ProtoReflect.Descriptor instead.
 func (*Attendance) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Attendance) GetName() string {
@@ -2937,7 +2999,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3011,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3024,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *QueryRequest) GetName() string {
@@ -3036,7 +3098,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3110,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3123,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *QueryResponse) GetAnswerJson() string {
@@ -3151,7 +3213,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3225,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3238,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Cursor) GetHeight() uint64 {
@@ -3220,7 +3282,7 @@ type StreamEventsRequest struct {
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3294,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3307,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StreamEventsRequest) GetAfter() *Cursor {
@@ -3280,7 +3342,7 @@ type StreamEventsResponse struct {
 
 func (x *StreamEventsResponse) Reset() {
 	*x = StreamEventsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3354,7 @@ func (x *StreamEventsResponse) String() string {
 func (*StreamEventsResponse) ProtoMessage() {}
 
 func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3367,7 @@ func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsResponse.ProtoReflect.Descriptor instead.
 func (*StreamEventsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StreamEventsResponse) GetEvents() []*PlacedEvent {
@@ -3338,7 +3400,7 @@ type PlacedEvent struct {
 
 func (x *PlacedEvent) Reset() {
 	*x = PlacedEvent{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3412,7 @@ func (x *PlacedEvent) String() string {
 func (*PlacedEvent) ProtoMessage() {}
 
 func (x *PlacedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3425,7 @@ func (x *PlacedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacedEvent.ProtoReflect.Descriptor instead.
 func (*PlacedEvent) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PlacedEvent) GetCursor() *Cursor {
@@ -3413,7 +3475,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3487,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3500,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetHistoryRequest) GetAccount() string {
@@ -3477,7 +3539,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3551,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3564,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetHistoryResponse) GetOpeningBalance() uint64 {
@@ -3545,7 +3607,7 @@ type HistoryBlock struct {
 
 func (x *HistoryBlock) Reset() {
 	*x = HistoryBlock{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3619,7 @@ func (x *HistoryBlock) String() string {
 func (*HistoryBlock) ProtoMessage() {}
 
 func (x *HistoryBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3632,7 @@ func (x *HistoryBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBlock.ProtoReflect.Descriptor instead.
 func (*HistoryBlock) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *HistoryBlock) GetResults() *Receipts {
@@ -3599,7 +3661,7 @@ type GetLogRequest struct {
 
 func (x *GetLogRequest) Reset() {
 	*x = GetLogRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +3673,7 @@ func (x *GetLogRequest) String() string {
 func (*GetLogRequest) ProtoMessage() {}
 
 func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3624,7 +3686,7 @@ func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogRequest.ProtoReflect.Descriptor instead.
 func (*GetLogRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetLogRequest) GetAfter() uint64 {
@@ -3656,7 +3718,7 @@ type GetLogResponse struct {
 
 func (x *GetLogResponse) Reset() {
 	*x = GetLogResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3730,7 @@ func (x *GetLogResponse) String() string {
 func (*GetLogResponse) ProtoMessage() {}
 
 func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3743,7 @@ func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogResponse.ProtoReflect.Descriptor instead.
 func (*GetLogResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetLogResponse) GetBefore() *LogEnd {
@@ -3725,7 +3787,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3799,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3812,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetTransfersRequest) GetToLedgerId() uint32 {
@@ -3789,7 +3851,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +3863,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +3876,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetTransfersResponse) GetSent() uint64 {
@@ -3856,7 +3918,7 @@ type GetInboxRequest struct {
 
 func (x *GetInboxRequest) Reset() {
 	*x = GetInboxRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3930,7 @@ func (x *GetInboxRequest) String() string {
 func (*GetInboxRequest) ProtoMessage() {}
 
 func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3943,7 @@ func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxRequest.ProtoReflect.Descriptor instead.
 func (*GetInboxRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetInboxRequest) GetFromLedgerId() uint32 {
@@ -3927,7 +3989,7 @@ type GetInboxResponse struct {
 
 func (x *GetInboxResponse) Reset() {
 	*x = GetInboxResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +4001,7 @@ func (x *GetInboxResponse) String() string {
 func (*GetInboxResponse) ProtoMessage() {}
 
 func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +4014,7 @@ func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxResponse.ProtoReflect.Descriptor instead.
 func (*GetInboxResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetInboxResponse) GetHeight() uint64 {
@@ -4056,7 +4118,7 @@ type DeliverRequest struct {
 
 func (x *DeliverRequest) Reset() {
 	*x = DeliverRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4068,7 +4130,7 @@ func (x *DeliverRequest) String() string {
 func (*DeliverRequest) ProtoMessage() {}
 
 func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4081,7 +4143,7 @@ func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
 func (*DeliverRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DeliverRequest) GetDelivery() []byte {
@@ -4101,7 +4163,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +4175,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +4188,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DeliverResponse) GetRedundant() bool {
@@ -4150,7 +4212,7 @@ type WaitTurnRequest struct {
 
 func (x *WaitTurnRequest) Reset() {
 	*x = WaitTurnRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4224,7 @@ func (x *WaitTurnRequest) String() string {
 func (*WaitTurnRequest) ProtoMessage() {}
 
 func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4237,7 @@ func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnRequest.ProtoReflect.Descriptor instead.
 func (*WaitTurnRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *WaitTurnRequest) GetServedHeight() uint64 {
@@ -4216,7 +4278,7 @@ type WaitTurnResponse struct {
 
 func (x *WaitTurnResponse) Reset() {
 	*x = WaitTurnResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[60]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4290,7 @@ func (x *WaitTurnResponse) String() string {
 func (*WaitTurnResponse) ProtoMessage() {}
 
 func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[60]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4303,7 @@ func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnResponse.ProtoReflect.Descriptor instead.
 func (*WaitTurnResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *WaitTurnResponse) GetWanted() bool {
@@ -4291,7 +4353,7 @@ type PutFirstStateRequest struct {
 
 func (x *PutFirstStateRequest) Reset() {
 	*x = PutFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[61]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4303,7 +4365,7 @@ func (x *PutFirstStateRequest) String() string {
 func (*PutFirstStateRequest) ProtoMessage() {}
 
 func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[61]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4316,7 +4378,7 @@ func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*PutFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *PutFirstStateRequest) GetRoot() string {
@@ -4341,7 +4403,7 @@ type PutFirstStateResponse struct {
 
 func (x *PutFirstStateResponse) Reset() {
 	*x = PutFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[62]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4353,7 +4415,7 @@ func (x *PutFirstStateResponse) String() string {
 func (*PutFirstStateResponse) ProtoMessage() {}
 
 func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[62]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4366,7 +4428,7 @@ func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*PutFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 type GetFirstStateRequest struct {
@@ -4378,7 +4440,7 @@ type GetFirstStateRequest struct {
 
 func (x *GetFirstStateRequest) Reset() {
 	*x = GetFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[63]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4390,7 +4452,7 @@ func (x *GetFirstStateRequest) String() string {
 func (*GetFirstStateRequest) ProtoMessage() {}
 
 func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[63]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4403,7 +4465,7 @@ func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*GetFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetFirstStateRequest) GetRoot() string {
@@ -4423,7 +4485,7 @@ type GetFirstStateResponse struct {
 
 func (x *GetFirstStateResponse) Reset() {
 	*x = GetFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[64]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4497,7 @@ func (x *GetFirstStateResponse) String() string {
 func (*GetFirstStateResponse) ProtoMessage() {}
 
 func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[64]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4510,7 @@ func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*GetFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetFirstStateResponse) GetData() []byte {
@@ -4470,7 +4532,7 @@ type PutModuleRequest struct {
 
 func (x *PutModuleRequest) Reset() {
 	*x = PutModuleRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[65]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4482,7 +4544,7 @@ func (x *PutModuleRequest) String() string {
 func (*PutModuleRequest) ProtoMessage() {}
 
 func (x *PutModuleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[65]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4495,7 +4557,7 @@ func (x *PutModuleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutModuleRequest.ProtoReflect.Descriptor instead.
 func (*PutModuleRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *PutModuleRequest) GetSha256() string {
@@ -4520,7 +4582,7 @@ type PutModuleResponse struct {
 
 func (x *PutModuleResponse) Reset() {
 	*x = PutModuleResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[66]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4594,7 @@ func (x *PutModuleResponse) String() string {
 func (*PutModuleResponse) ProtoMessage() {}
 
 func (x *PutModuleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[66]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4607,7 @@ func (x *PutModuleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutModuleResponse.ProtoReflect.Descriptor instead.
 func (*PutModuleResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 type GetModuleRequest struct {
@@ -4557,7 +4619,7 @@ type GetModuleRequest struct {
 
 func (x *GetModuleRequest) Reset() {
 	*x = GetModuleRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[67]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4569,7 +4631,7 @@ func (x *GetModuleRequest) String() string {
 func (*GetModuleRequest) ProtoMessage() {}
 
 func (x *GetModuleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[67]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4582,7 +4644,7 @@ func (x *GetModuleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModuleRequest.ProtoReflect.Descriptor instead.
 func (*GetModuleRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetModuleRequest) GetSha256() string {
@@ -4602,7 +4664,7 @@ type GetModuleResponse struct {
 
 func (x *GetModuleResponse) Reset() {
 	*x = GetModuleResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[68]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4614,7 +4676,7 @@ func (x *GetModuleResponse) String() string {
 func (*GetModuleResponse) ProtoMessage() {}
 
 func (x *GetModuleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[68]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4627,7 +4689,7 @@ func (x *GetModuleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModuleResponse.ProtoReflect.Descriptor instead.
 func (*GetModuleResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GetModuleResponse) GetData() []byte {
@@ -4648,7 +4710,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[69]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4660,7 +4722,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[69]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4673,7 +4735,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ExportRequest) GetMinHeight() uint64 {
@@ -4695,7 +4757,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[70]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4707,7 +4769,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[70]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4720,7 +4782,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ExportResponse) GetBlock() *CertifiedHeader {
@@ -4737,14 +4799,75 @@ func (x *ExportResponse) GetData() []byte {
 	return nil
 }
 
+type ConsumerList_Entry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LedgerId      uint32                 `protobuf:"varint,1,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Slot          uint32                 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsumerList_Entry) Reset() {
+	*x = ConsumerList_Entry{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsumerList_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsumerList_Entry) ProtoMessage() {}
+
+func (x *ConsumerList_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsumerList_Entry.ProtoReflect.Descriptor instead.
+func (*ConsumerList_Entry) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *ConsumerList_Entry) GetLedgerId() uint32 {
+	if x != nil {
+		return x.LedgerId
+	}
+	return 0
+}
+
+func (x *ConsumerList_Entry) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ConsumerList_Entry) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
 var File_harbor_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16harbor/v1/ledger.proto\x12\tharbor.v1\x1a\x15harbor/v1/chain.proto\"3\n" +
+	"\x16harbor/v1/ledger.proto\x12\tharbor.v1\x1a\x15harbor/v1/chain.proto\"Z\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vconsumer_id\x18\x01 \x01(\rR\n" +
-	"consumerId\"\xe9\x05\n" +
+	"consumerId\x12%\n" +
+	"\x0elist_consumers\x18\x02 \x01(\bR\rlistConsumers\"\xa0\x06\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x1b\n" +
 	"\tledger_id\x18\x02 \x01(\rR\bledgerId\x12\x12\n" +
@@ -4774,8 +4897,15 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"log_height\x18\x15 \x01(\x04R\tlogHeight\x12$\n" +
 	"\vread_height\x18\x16 \x01(\x04H\x00R\n" +
-	"readHeight\x88\x01\x01B\x0e\n" +
-	"\f_read_height\"\xf8\x03\n" +
+	"readHeight\x88\x01\x01\x125\n" +
+	"\tconsumers\x18\x17 \x01(\v2\x17.harbor.v1.ConsumerListR\tconsumersB\x0e\n" +
+	"\f_read_height\"\x95\x01\n" +
+	"\fConsumerList\x127\n" +
+	"\aentries\x18\x01 \x03(\v2\x1d.harbor.v1.ConsumerList.EntryR\aentries\x1aL\n" +
+	"\x05Entry\x12\x1b\n" +
+	"\tledger_id\x18\x01 \x01(\rR\bledgerId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04slot\x18\x03 \x01(\rR\x04slot\"\xf8\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12%\n" +
@@ -5146,201 +5276,205 @@ func file_harbor_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_harbor_v1_ledger_proto_rawDescData
 }
 
-var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),       // 0: harbor.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 1: harbor.v1.GetStatusResponse
-	(*NodeStatus)(nil),             // 2: harbor.v1.NodeStatus
-	(*Closing)(nil),                // 3: harbor.v1.Closing
-	(*GetApplicationRequest)(nil),  // 4: harbor.v1.GetApplicationRequest
-	(*GetApplicationResponse)(nil), // 5: harbor.v1.GetApplicationResponse
-	(*Endorsement)(nil),            // 6: harbor.v1.Endorsement
-	(*GetGenesisRequest)(nil),      // 7: harbor.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),     // 8: harbor.v1.GetGenesisResponse
-	(*SubmitRequest)(nil),          // 9: harbor.v1.SubmitRequest
-	(*WatchRequest)(nil),           // 10: harbor.v1.WatchRequest
-	(*Progress)(nil),               // 11: harbor.v1.Progress
-	(*Refusal)(nil),                // 12: harbor.v1.Refusal
-	(*Receipts)(nil),               // 13: harbor.v1.Receipts
-	(*GetTransactionRequest)(nil),  // 14: harbor.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil), // 15: harbor.v1.GetTransactionResponse
-	(*Transaction)(nil),            // 16: harbor.v1.Transaction
-	(*Operation)(nil),              // 17: harbor.v1.Operation
-	(*SimulateRequest)(nil),        // 18: harbor.v1.SimulateRequest
-	(*SimulateResponse)(nil),       // 19: harbor.v1.SimulateResponse
-	(*GetStandingRequest)(nil),     // 20: harbor.v1.GetStandingRequest
-	(*GetStandingResponse)(nil),    // 21: harbor.v1.GetStandingResponse
-	(*Step)(nil),                   // 22: harbor.v1.Step
-	(*Whereabouts)(nil),            // 23: harbor.v1.Whereabouts
-	(*GetHeaderRequest)(nil),       // 24: harbor.v1.GetHeaderRequest
-	(*GetHeaderResponse)(nil),      // 25: harbor.v1.GetHeaderResponse
-	(*StreamHeadersRequest)(nil),   // 26: harbor.v1.StreamHeadersRequest
-	(*StreamHeadersResponse)(nil),  // 27: harbor.v1.StreamHeadersResponse
-	(*GetMilestoneRequest)(nil),    // 28: harbor.v1.GetMilestoneRequest
-	(*GetMilestoneResponse)(nil),   // 29: harbor.v1.GetMilestoneResponse
-	(*GetAncestorsRequest)(nil),    // 30: harbor.v1.GetAncestorsRequest
-	(*GetAncestorsResponse)(nil),   // 31: harbor.v1.GetAncestorsResponse
-	(*GetBlocksRequest)(nil),       // 32: harbor.v1.GetBlocksRequest
-	(*GetBlocksResponse)(nil),      // 33: harbor.v1.GetBlocksResponse
-	(*EncodedBlock)(nil),           // 34: harbor.v1.EncodedBlock
-	(*GetBlockRequest)(nil),        // 35: harbor.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),       // 36: harbor.v1.GetBlockResponse
-	(*GetValidatorsRequest)(nil),   // 37: harbor.v1.GetValidatorsRequest
-	(*GetValidatorsResponse)(nil),  // 38: harbor.v1.GetValidatorsResponse
-	(*GetAttendanceRequest)(nil),   // 39: harbor.v1.GetAttendanceRequest
-	(*GetAttendanceResponse)(nil),  // 40: harbor.v1.GetAttendanceResponse
-	(*Attendance)(nil),             // 41: harbor.v1.Attendance
-	(*QueryRequest)(nil),           // 42: harbor.v1.QueryRequest
-	(*QueryResponse)(nil),          // 43: harbor.v1.QueryResponse
-	(*Cursor)(nil),                 // 44: harbor.v1.Cursor
-	(*StreamEventsRequest)(nil),    // 45: harbor.v1.StreamEventsRequest
-	(*StreamEventsResponse)(nil),   // 46: harbor.v1.StreamEventsResponse
-	(*PlacedEvent)(nil),            // 47: harbor.v1.PlacedEvent
-	(*GetHistoryRequest)(nil),      // 48: harbor.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),     // 49: harbor.v1.GetHistoryResponse
-	(*HistoryBlock)(nil),           // 50: harbor.v1.HistoryBlock
-	(*GetLogRequest)(nil),          // 51: harbor.v1.GetLogRequest
-	(*GetLogResponse)(nil),         // 52: harbor.v1.GetLogResponse
-	(*GetTransfersRequest)(nil),    // 53: harbor.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 54: harbor.v1.GetTransfersResponse
-	(*GetInboxRequest)(nil),        // 55: harbor.v1.GetInboxRequest
-	(*GetInboxResponse)(nil),       // 56: harbor.v1.GetInboxResponse
-	(*DeliverRequest)(nil),         // 57: harbor.v1.DeliverRequest
-	(*DeliverResponse)(nil),        // 58: harbor.v1.DeliverResponse
-	(*WaitTurnRequest)(nil),        // 59: harbor.v1.WaitTurnRequest
-	(*WaitTurnResponse)(nil),       // 60: harbor.v1.WaitTurnResponse
-	(*PutFirstStateRequest)(nil),   // 61: harbor.v1.PutFirstStateRequest
-	(*PutFirstStateResponse)(nil),  // 62: harbor.v1.PutFirstStateResponse
-	(*GetFirstStateRequest)(nil),   // 63: harbor.v1.GetFirstStateRequest
-	(*GetFirstStateResponse)(nil),  // 64: harbor.v1.GetFirstStateResponse
-	(*PutModuleRequest)(nil),       // 65: harbor.v1.PutModuleRequest
-	(*PutModuleResponse)(nil),      // 66: harbor.v1.PutModuleResponse
-	(*GetModuleRequest)(nil),       // 67: harbor.v1.GetModuleRequest
-	(*GetModuleResponse)(nil),      // 68: harbor.v1.GetModuleResponse
-	(*ExportRequest)(nil),          // 69: harbor.v1.ExportRequest
-	(*ExportResponse)(nil),         // 70: harbor.v1.ExportResponse
-	(*Terms)(nil),                  // 71: harbor.v1.Terms
-	(*Settings)(nil),               // 72: harbor.v1.Settings
-	(*Genesis)(nil),                // 73: harbor.v1.Genesis
-	(*CertifiedHeader)(nil),        // 74: harbor.v1.CertifiedHeader
-	(*ProvenResult)(nil),           // 75: harbor.v1.ProvenResult
-	(*Result)(nil),                 // 76: harbor.v1.Result
-	(*Validator)(nil),              // 77: harbor.v1.Validator
-	(*Event)(nil),                  // 78: harbor.v1.Event
-	(*Certificate)(nil),            // 79: harbor.v1.Certificate
-	(*LogEnd)(nil),                 // 80: harbor.v1.LogEnd
+	(*ConsumerList)(nil),           // 2: harbor.v1.ConsumerList
+	(*NodeStatus)(nil),             // 3: harbor.v1.NodeStatus
+	(*Closing)(nil),                // 4: harbor.v1.Closing
+	(*GetApplicationRequest)(nil),  // 5: harbor.v1.GetApplicationRequest
+	(*GetApplicationResponse)(nil), // 6: harbor.v1.GetApplicationResponse
+	(*Endorsement)(nil),            // 7: harbor.v1.Endorsement
+	(*GetGenesisRequest)(nil),      // 8: harbor.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),     // 9: harbor.v1.GetGenesisResponse
+	(*SubmitRequest)(nil),          // 10: harbor.v1.SubmitRequest
+	(*WatchRequest)(nil),           // 11: harbor.v1.WatchRequest
+	(*Progress)(nil),               // 12: harbor.v1.Progress
+	(*Refusal)(nil),                // 13: harbor.v1.Refusal
+	(*Receipts)(nil),               // 14: harbor.v1.Receipts
+	(*GetTransactionRequest)(nil),  // 15: harbor.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil), // 16: harbor.v1.GetTransactionResponse
+	(*Transaction)(nil),            // 17: harbor.v1.Transaction
+	(*Operation)(nil),              // 18: harbor.v1.Operation
+	(*SimulateRequest)(nil),        // 19: harbor.v1.SimulateRequest
+	(*SimulateResponse)(nil),       // 20: harbor.v1.SimulateResponse
+	(*GetStandingRequest)(nil),     // 21: harbor.v1.GetStandingRequest
+	(*GetStandingResponse)(nil),    // 22: harbor.v1.GetStandingResponse
+	(*Step)(nil),                   // 23: harbor.v1.Step
+	(*Whereabouts)(nil),            // 24: harbor.v1.Whereabouts
+	(*GetHeaderRequest)(nil),       // 25: harbor.v1.GetHeaderRequest
+	(*GetHeaderResponse)(nil),      // 26: harbor.v1.GetHeaderResponse
+	(*StreamHeadersRequest)(nil),   // 27: harbor.v1.StreamHeadersRequest
+	(*StreamHeadersResponse)(nil),  // 28: harbor.v1.StreamHeadersResponse
+	(*GetMilestoneRequest)(nil),    // 29: harbor.v1.GetMilestoneRequest
+	(*GetMilestoneResponse)(nil),   // 30: harbor.v1.GetMilestoneResponse
+	(*GetAncestorsRequest)(nil),    // 31: harbor.v1.GetAncestorsRequest
+	(*GetAncestorsResponse)(nil),   // 32: harbor.v1.GetAncestorsResponse
+	(*GetBlocksRequest)(nil),       // 33: harbor.v1.GetBlocksRequest
+	(*GetBlocksResponse)(nil),      // 34: harbor.v1.GetBlocksResponse
+	(*EncodedBlock)(nil),           // 35: harbor.v1.EncodedBlock
+	(*GetBlockRequest)(nil),        // 36: harbor.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),       // 37: harbor.v1.GetBlockResponse
+	(*GetValidatorsRequest)(nil),   // 38: harbor.v1.GetValidatorsRequest
+	(*GetValidatorsResponse)(nil),  // 39: harbor.v1.GetValidatorsResponse
+	(*GetAttendanceRequest)(nil),   // 40: harbor.v1.GetAttendanceRequest
+	(*GetAttendanceResponse)(nil),  // 41: harbor.v1.GetAttendanceResponse
+	(*Attendance)(nil),             // 42: harbor.v1.Attendance
+	(*QueryRequest)(nil),           // 43: harbor.v1.QueryRequest
+	(*QueryResponse)(nil),          // 44: harbor.v1.QueryResponse
+	(*Cursor)(nil),                 // 45: harbor.v1.Cursor
+	(*StreamEventsRequest)(nil),    // 46: harbor.v1.StreamEventsRequest
+	(*StreamEventsResponse)(nil),   // 47: harbor.v1.StreamEventsResponse
+	(*PlacedEvent)(nil),            // 48: harbor.v1.PlacedEvent
+	(*GetHistoryRequest)(nil),      // 49: harbor.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),     // 50: harbor.v1.GetHistoryResponse
+	(*HistoryBlock)(nil),           // 51: harbor.v1.HistoryBlock
+	(*GetLogRequest)(nil),          // 52: harbor.v1.GetLogRequest
+	(*GetLogResponse)(nil),         // 53: harbor.v1.GetLogResponse
+	(*GetTransfersRequest)(nil),    // 54: harbor.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 55: harbor.v1.GetTransfersResponse
+	(*GetInboxRequest)(nil),        // 56: harbor.v1.GetInboxRequest
+	(*GetInboxResponse)(nil),       // 57: harbor.v1.GetInboxResponse
+	(*DeliverRequest)(nil),         // 58: harbor.v1.DeliverRequest
+	(*DeliverResponse)(nil),        // 59: harbor.v1.DeliverResponse
+	(*WaitTurnRequest)(nil),        // 60: harbor.v1.WaitTurnRequest
+	(*WaitTurnResponse)(nil),       // 61: harbor.v1.WaitTurnResponse
+	(*PutFirstStateRequest)(nil),   // 62: harbor.v1.PutFirstStateRequest
+	(*PutFirstStateResponse)(nil),  // 63: harbor.v1.PutFirstStateResponse
+	(*GetFirstStateRequest)(nil),   // 64: harbor.v1.GetFirstStateRequest
+	(*GetFirstStateResponse)(nil),  // 65: harbor.v1.GetFirstStateResponse
+	(*PutModuleRequest)(nil),       // 66: harbor.v1.PutModuleRequest
+	(*PutModuleResponse)(nil),      // 67: harbor.v1.PutModuleResponse
+	(*GetModuleRequest)(nil),       // 68: harbor.v1.GetModuleRequest
+	(*GetModuleResponse)(nil),      // 69: harbor.v1.GetModuleResponse
+	(*ExportRequest)(nil),          // 70: harbor.v1.ExportRequest
+	(*ExportResponse)(nil),         // 71: harbor.v1.ExportResponse
+	(*ConsumerList_Entry)(nil),     // 72: harbor.v1.ConsumerList.Entry
+	(*Terms)(nil),                  // 73: harbor.v1.Terms
+	(*Settings)(nil),               // 74: harbor.v1.Settings
+	(*Genesis)(nil),                // 75: harbor.v1.Genesis
+	(*CertifiedHeader)(nil),        // 76: harbor.v1.CertifiedHeader
+	(*ProvenResult)(nil),           // 77: harbor.v1.ProvenResult
+	(*Result)(nil),                 // 78: harbor.v1.Result
+	(*Validator)(nil),              // 79: harbor.v1.Validator
+	(*Event)(nil),                  // 80: harbor.v1.Event
+	(*Certificate)(nil),            // 81: harbor.v1.Certificate
+	(*LogEnd)(nil),                 // 82: harbor.v1.LogEnd
 }
 var file_harbor_v1_ledger_proto_depIdxs = []int32{
-	71, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
-	72, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
-	2,  // 2: harbor.v1.GetStatusResponse.node:type_name -> harbor.v1.NodeStatus
-	3,  // 3: harbor.v1.NodeStatus.closings:type_name -> harbor.v1.Closing
-	6,  // 4: harbor.v1.GetApplicationResponse.endorsements:type_name -> harbor.v1.Endorsement
-	73, // 5: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
-	12, // 6: harbor.v1.Progress.refusals:type_name -> harbor.v1.Refusal
-	13, // 7: harbor.v1.Progress.receipts:type_name -> harbor.v1.Receipts
-	74, // 8: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
-	75, // 9: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
-	16, // 10: harbor.v1.GetTransactionResponse.transaction:type_name -> harbor.v1.Transaction
-	75, // 11: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
-	74, // 12: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
-	17, // 13: harbor.v1.Transaction.operations:type_name -> harbor.v1.Operation
-	76, // 14: harbor.v1.SimulateResponse.result:type_name -> harbor.v1.Result
-	74, // 15: harbor.v1.GetStandingResponse.block:type_name -> harbor.v1.CertifiedHeader
-	22, // 16: harbor.v1.GetStandingResponse.trail:type_name -> harbor.v1.Step
-	23, // 17: harbor.v1.GetStandingResponse.whereabouts:type_name -> harbor.v1.Whereabouts
-	74, // 18: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
-	74, // 19: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
-	74, // 20: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
-	34, // 21: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
-	74, // 22: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
-	77, // 23: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
-	74, // 24: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
-	16, // 25: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
-	76, // 26: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
-	78, // 27: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
-	79, // 28: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
-	77, // 29: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
-	41, // 30: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
-	74, // 31: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
-	44, // 32: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
-	47, // 33: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
-	44, // 34: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
-	44, // 35: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
-	78, // 36: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
-	50, // 37: harbor.v1.GetHistoryResponse.blocks:type_name -> harbor.v1.HistoryBlock
-	13, // 38: harbor.v1.HistoryBlock.results:type_name -> harbor.v1.Receipts
-	80, // 39: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
-	80, // 40: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
-	80, // 41: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
-	77, // 42: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
-	72, // 43: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
-	74, // 44: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
-	0,  // 45: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
-	7,  // 46: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
-	4,  // 47: harbor.v1.LedgerService.GetApplication:input_type -> harbor.v1.GetApplicationRequest
-	9,  // 48: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
-	10, // 49: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
-	10, // 50: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
-	14, // 51: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
-	18, // 52: harbor.v1.LedgerService.Simulate:input_type -> harbor.v1.SimulateRequest
-	20, // 53: harbor.v1.LedgerService.GetStanding:input_type -> harbor.v1.GetStandingRequest
-	24, // 54: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
-	26, // 55: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
-	28, // 56: harbor.v1.LedgerService.GetMilestone:input_type -> harbor.v1.GetMilestoneRequest
-	30, // 57: harbor.v1.LedgerService.GetAncestors:input_type -> harbor.v1.GetAncestorsRequest
-	32, // 58: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
-	35, // 59: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
-	37, // 60: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
-	39, // 61: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
-	42, // 62: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
-	45, // 63: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
-	48, // 64: harbor.v1.LedgerService.GetHistory:input_type -> harbor.v1.GetHistoryRequest
-	51, // 65: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
-	53, // 66: harbor.v1.LedgerService.GetTransfers:input_type -> harbor.v1.GetTransfersRequest
-	55, // 67: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
-	57, // 68: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
-	59, // 69: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
-	61, // 70: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
-	63, // 71: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
-	65, // 72: harbor.v1.LedgerService.PutModule:input_type -> harbor.v1.PutModuleRequest
-	67, // 73: harbor.v1.LedgerService.GetModule:input_type -> harbor.v1.GetModuleRequest
-	69, // 74: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
-	1,  // 75: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
-	8,  // 76: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
-	5,  // 77: harbor.v1.LedgerService.GetApplication:output_type -> harbor.v1.GetApplicationResponse
-	11, // 78: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
-	11, // 79: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
-	11, // 80: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
-	15, // 81: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
-	19, // 82: harbor.v1.LedgerService.Simulate:output_type -> harbor.v1.SimulateResponse
-	21, // 83: harbor.v1.LedgerService.GetStanding:output_type -> harbor.v1.GetStandingResponse
-	25, // 84: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
-	27, // 85: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
-	29, // 86: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
-	31, // 87: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
-	33, // 88: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
-	36, // 89: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
-	38, // 90: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
-	40, // 91: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
-	43, // 92: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
-	46, // 93: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
-	49, // 94: harbor.v1.LedgerService.GetHistory:output_type -> harbor.v1.GetHistoryResponse
-	52, // 95: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
-	54, // 96: harbor.v1.LedgerService.GetTransfers:output_type -> harbor.v1.GetTransfersResponse
-	56, // 97: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
-	58, // 98: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
-	60, // 99: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
-	62, // 100: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
-	64, // 101: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
-	66, // 102: harbor.v1.LedgerService.PutModule:output_type -> harbor.v1.PutModuleResponse
-	68, // 103: harbor.v1.LedgerService.GetModule:output_type -> harbor.v1.GetModuleResponse
-	70, // 104: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
-	75, // [75:105] is the sub-list for method output_type
-	45, // [45:75] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	73, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
+	74, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
+	3,  // 2: harbor.v1.GetStatusResponse.node:type_name -> harbor.v1.NodeStatus
+	2,  // 3: harbor.v1.GetStatusResponse.consumers:type_name -> harbor.v1.ConsumerList
+	72, // 4: harbor.v1.ConsumerList.entries:type_name -> harbor.v1.ConsumerList.Entry
+	4,  // 5: harbor.v1.NodeStatus.closings:type_name -> harbor.v1.Closing
+	7,  // 6: harbor.v1.GetApplicationResponse.endorsements:type_name -> harbor.v1.Endorsement
+	75, // 7: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
+	13, // 8: harbor.v1.Progress.refusals:type_name -> harbor.v1.Refusal
+	14, // 9: harbor.v1.Progress.receipts:type_name -> harbor.v1.Receipts
+	76, // 10: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
+	77, // 11: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
+	17, // 12: harbor.v1.GetTransactionResponse.transaction:type_name -> harbor.v1.Transaction
+	77, // 13: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
+	76, // 14: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
+	18, // 15: harbor.v1.Transaction.operations:type_name -> harbor.v1.Operation
+	78, // 16: harbor.v1.SimulateResponse.result:type_name -> harbor.v1.Result
+	76, // 17: harbor.v1.GetStandingResponse.block:type_name -> harbor.v1.CertifiedHeader
+	23, // 18: harbor.v1.GetStandingResponse.trail:type_name -> harbor.v1.Step
+	24, // 19: harbor.v1.GetStandingResponse.whereabouts:type_name -> harbor.v1.Whereabouts
+	76, // 20: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
+	76, // 21: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
+	76, // 22: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
+	35, // 23: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
+	76, // 24: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
+	79, // 25: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
+	76, // 26: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
+	17, // 27: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
+	78, // 28: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
+	80, // 29: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
+	81, // 30: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
+	79, // 31: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
+	42, // 32: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
+	76, // 33: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
+	45, // 34: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
+	48, // 35: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
+	45, // 36: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
+	45, // 37: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
+	80, // 38: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
+	51, // 39: harbor.v1.GetHistoryResponse.blocks:type_name -> harbor.v1.HistoryBlock
+	14, // 40: harbor.v1.HistoryBlock.results:type_name -> harbor.v1.Receipts
+	82, // 41: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
+	82, // 42: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
+	82, // 43: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
+	79, // 44: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
+	74, // 45: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
+	76, // 46: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
+	0,  // 47: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
+	8,  // 48: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
+	5,  // 49: harbor.v1.LedgerService.GetApplication:input_type -> harbor.v1.GetApplicationRequest
+	10, // 50: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
+	11, // 51: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
+	11, // 52: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
+	15, // 53: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
+	19, // 54: harbor.v1.LedgerService.Simulate:input_type -> harbor.v1.SimulateRequest
+	21, // 55: harbor.v1.LedgerService.GetStanding:input_type -> harbor.v1.GetStandingRequest
+	25, // 56: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
+	27, // 57: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
+	29, // 58: harbor.v1.LedgerService.GetMilestone:input_type -> harbor.v1.GetMilestoneRequest
+	31, // 59: harbor.v1.LedgerService.GetAncestors:input_type -> harbor.v1.GetAncestorsRequest
+	33, // 60: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
+	36, // 61: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
+	38, // 62: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
+	40, // 63: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
+	43, // 64: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
+	46, // 65: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
+	49, // 66: harbor.v1.LedgerService.GetHistory:input_type -> harbor.v1.GetHistoryRequest
+	52, // 67: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
+	54, // 68: harbor.v1.LedgerService.GetTransfers:input_type -> harbor.v1.GetTransfersRequest
+	56, // 69: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
+	58, // 70: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
+	60, // 71: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
+	62, // 72: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
+	64, // 73: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
+	66, // 74: harbor.v1.LedgerService.PutModule:input_type -> harbor.v1.PutModuleRequest
+	68, // 75: harbor.v1.LedgerService.GetModule:input_type -> harbor.v1.GetModuleRequest
+	70, // 76: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
+	1,  // 77: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
+	9,  // 78: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
+	6,  // 79: harbor.v1.LedgerService.GetApplication:output_type -> harbor.v1.GetApplicationResponse
+	12, // 80: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
+	12, // 81: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
+	12, // 82: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
+	16, // 83: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
+	20, // 84: harbor.v1.LedgerService.Simulate:output_type -> harbor.v1.SimulateResponse
+	22, // 85: harbor.v1.LedgerService.GetStanding:output_type -> harbor.v1.GetStandingResponse
+	26, // 86: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
+	28, // 87: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
+	30, // 88: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
+	32, // 89: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
+	34, // 90: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
+	37, // 91: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
+	39, // 92: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
+	41, // 93: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
+	44, // 94: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
+	47, // 95: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
+	50, // 96: harbor.v1.LedgerService.GetHistory:output_type -> harbor.v1.GetHistoryResponse
+	53, // 97: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
+	55, // 98: harbor.v1.LedgerService.GetTransfers:output_type -> harbor.v1.GetTransfersResponse
+	57, // 99: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
+	59, // 100: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
+	61, // 101: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
+	63, // 102: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
+	65, // 103: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
+	67, // 104: harbor.v1.LedgerService.PutModule:output_type -> harbor.v1.PutModuleResponse
+	69, // 105: harbor.v1.LedgerService.GetModule:output_type -> harbor.v1.GetModuleResponse
+	71, // 106: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
+	77, // [77:107] is the sub-list for method output_type
+	47, // [47:77] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_harbor_v1_ledger_proto_init() }
@@ -5356,7 +5490,7 @@ func file_harbor_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_harbor_v1_ledger_proto_rawDesc), len(file_harbor_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   71,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

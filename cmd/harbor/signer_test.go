@@ -111,6 +111,25 @@ func TestBlocksThatAnotherLedgerHasReadAreGivenUpOnlyByForce(t *testing.T) {
 	s.run(abandon + " --force")
 }
 
+func TestAReplacedSignerAsksTheConsumersThatItHasNotMet(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --signers --set block_interval=200ms --detach")
+	s.run("harbor transfer send --ledger provider --to-ledger quill --from alice --to bob --amount 5 --wait")
+	// What a replaced signer has, once a host has connected for the provider alone.
+	replaced := newShell(t)
+	s.sh(fmt.Sprintf("mkdir -p %[2]q/signed/0 %[2]q/genesis; cd %[1]q; cp -RLp signer.toml profile.json signing %[2]q; cp genesis/0.json %[2]q/genesis",
+		devnet.SignerHome(s.home, "v0"), replaced.home))
+	s.run("harbor validator hold --ledger quill")
+	replaced.refused("harbor signer moved --forget provider", "quill cannot be asked")
+	s.run("harbor validator release")
+	eventually(t, "quill is asked, and has read nothing that is lost", func() bool {
+		_, err := replaced.try("harbor signer moved --forget provider")
+		return err == nil
+	})
+	s.run("harbor validator hold")
+	replaced.refused("harbor signer moved --forget provider", "has not met cannot be asked")
+}
+
 func TestTwoHomesThatAreRestoredInPlaceDoNotOutvoteASavedBlock(t *testing.T) {
 	hosts := found(t, "north", "south", "east", "west")
 	north, south, east, west := hosts[0], hosts[1], hosts[2], hosts[3]

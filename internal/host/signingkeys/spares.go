@@ -20,7 +20,7 @@ type Spares struct {
 	kept []spare
 }
 
-// A spare has its file's bytes, since to open an encrypted key at each check would take a second.
+// A spare has the bytes that were last found sound in its place, since to open an encrypted key at each check would take a second.
 type spare struct {
 	key  chain.PrivateKey
 	path string
@@ -45,6 +45,7 @@ func (s *Spares) Hold(keys []chain.PrivateKey) error {
 }
 
 // Mend writes back each file that is missing or damaged, and returns their paths. A key that is spent stays destroyed.
+// One whose place the operator has given to another key is written beside that.
 func (s *Spares) Mend(isSpent func(chain.PublicKey) bool) (mended []string, failure error) {
 	var kept []spare
 	for _, each := range s.kept {
@@ -52,9 +53,9 @@ func (s *Spares) Mend(isSpent func(chain.PublicKey) bool) (mended []string, fail
 			if isSpent(each.key.Public()) {
 				continue
 			}
-			err := s.writeBack(each)
+			path, err := s.writeBack(&each)
 			if failure = errors.Join(failure, err); err == nil {
-				mended = append(mended, each.path)
+				mended = append(mended, path)
 			}
 		}
 		kept = append(kept, each)
@@ -79,13 +80,40 @@ func (s *Spares) isStored(held *spare) bool {
 	return true
 }
 
-// writeBack sets aside whatever is in the key's place, since one changed digit makes a plain key's file that of another key.
-func (s *Spares) writeBack(held spare) error {
+func (s *Spares) writeBack(held *spare) (path string, _ error) {
 	if _, err := os.Stat(s.Home.Path("signed")); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s is gone, and its home seems to be being deleted", held.path)
+		return "", fmt.Errorf("%s is gone, and its home seems to be being deleted", held.path)
+	}
+	if text, _ := os.ReadFile(held.path); s.isAnotherKey(text, held.key) {
+		path = fmt.Sprintf("%s.replaced-%.8s", held.path, held.key.Public().String())
+		err := home.WriteSealedKey(path, held.key, s.Passphrase)
+		if err == nil {
+			held.text = text
+		}
+		return path, err
 	}
 	if err := home.SetAside(held.path); err != nil {
-		return err
+		return "", err
 	}
-	return home.WriteSealedKey(held.path, held.key, s.Passphrase)
+	return held.path, home.WriteSealedKey(held.path, held.key, s.Passphrase)
+}
+
+// isAnotherKey tells an operator's key from damage. One changed digit also makes a plain key's file that of another key,
+// but two keys that were drawn apart never share half of their bytes.
+func (s *Spares) isAnotherKey(text []byte, held chain.PrivateKey) bool {
+	file, err := home.ParseKeyFile(text)
+	if err != nil {
+		return false
+	}
+	other, err := file.Open(s.Passphrase)
+	if err != nil {
+		return false
+	}
+	seed, shared := held.Seed(), 0
+	for i, b := range other.Seed() {
+		if b == seed[i] {
+			shared++
+		}
+	}
+	return shared < len(seed)/2
 }

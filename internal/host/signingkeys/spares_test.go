@@ -1,6 +1,7 @@
 package signingkeys
 
 import (
+	"crypto/sha256"
 	"os"
 	"testing"
 
@@ -28,4 +29,31 @@ func TestSparesMendAChangedDigitAndLeaveASpentKeyDestroyed(t *testing.T) {
 	stored, err := Read(h)
 	require.NoError(t, err)
 	require.Equal(t, []chain.PublicKey{current.Public()}, Public(stored))
+}
+
+func TestSparesLeaveAKeyThatTheOperatorHasPutInPlaceAndKeepTheirOwnBesideIt(t *testing.T) {
+	h, wrong, right := home.Home(t.TempDir()), chain.KeyFromSeed(sha256.Sum256([]byte("wrong"))), chain.KeyFromSeed(sha256.Sum256([]byte("right")))
+	require.NoError(t, AddFirst(h, wrong))
+	spares := Spares{Home: h}
+	require.NoError(t, spares.Hold([]chain.PrivateKey{wrong}))
+	mend := func() []string {
+		mended, err := spares.Mend(func(chain.PublicKey) bool { return false })
+		require.NoError(t, err)
+		return mended
+	}
+
+	require.NoError(t, os.Remove(Path(h, 1)))
+	require.NoError(t, home.WriteKey(Path(h, 1), right))
+	mended := mend()
+	stored, err := Read(h)
+	require.NoError(t, err)
+	require.Equal(t, []chain.PublicKey{right.Public()}, Public(stored))
+	require.Len(t, mended, 1)
+	beside, err := home.ReadKey(mended[0])
+	require.NoError(t, err)
+	require.Equal(t, wrong.Public(), beside.Public())
+	require.Empty(t, mend())
+
+	require.NoError(t, os.Remove(Path(h, 1)))
+	require.Equal(t, []string{Path(h, 1)}, mend())
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"harbor/chain"
@@ -157,6 +158,7 @@ type controlRequest struct {
 	Keys     []chain.PublicKey `json:"keys,omitempty"`
 	Rotating bool              `json:"rotating,omitempty"`
 	Await    bool              `json:"await,omitempty"`
+	Brief    bool              `json:"brief,omitempty"`
 	At       time.Time         `json:"at,omitzero"`
 	Need     Need              `json:"need,omitzero"`
 	Question *question         `json:"question,omitempty"`
@@ -166,6 +168,8 @@ type controlAnswer struct {
 	Status *Status `json:"status,omitempty"`
 	Data   []byte  `json:"data,omitempty"`
 	Error  string  `json:"error,omitempty"`
+	// staysOpen means that the order lasts until the caller hangs up.
+	staysOpen bool
 }
 
 // controlClient keeps no connection open, and ignores any proxy in the environment.
@@ -194,6 +198,19 @@ func (c Control) Status(ctx context.Context) (*Status, error) {
 // Hold kills nodes at once and keeps them down. It returns when they are gone.
 func (c Control) Hold(ctx context.Context, ledgers ...string) error {
 	return c.order(ctx, "hold", controlRequest{Ledgers: ledgers})
+}
+
+// HoldDuring keeps a node down while work runs, and then releases it. The hold also ends with this process's connection,
+// so a command that is killed leaves none.
+func (c Control) HoldDuring(ctx context.Context, ledger string, work func() error) error {
+	// Hanging up alone would not wait for the node's start, nor move a supervisor of 0.4.
+	release := sync.OnceValue(func() error { return c.Release(context.WithoutCancel(ctx), ledger) })
+	_, err := c.exchangeAnd(ctx, "hold", controlRequest{Ledgers: []string{ledger}, Brief: true}, func() error {
+		err := work()
+		_ = release() // Its result is returned below.
+		return err
+	})
+	return errors.Join(err, release())
 }
 
 // Release starts nodes that are down, and leaves running ones alone. It returns once each that it has
@@ -244,7 +261,12 @@ func (c Control) call(ctx context.Context, verb string, request controlRequest) 
 	return reply.Status, err
 }
 
-func (c Control) exchange(ctx context.Context, verb string, request controlRequest) (reply controlAnswer, _ error) {
+func (c Control) exchange(ctx context.Context, verb string, request controlRequest) (controlAnswer, error) {
+	return c.exchangeAnd(ctx, verb, request, func() error { return nil })
+}
+
+// exchangeAnd runs then once the order has been carried out, and before it hangs up.
+func (c Control) exchangeAnd(ctx context.Context, verb string, request controlRequest, then func() error) (reply controlAnswer, _ error) {
 	pid, err := home.Holder(lockPath(c.Home))
 	if err != nil {
 		return reply, err
@@ -269,7 +291,8 @@ func (c Control) exchange(ctx context.Context, verb string, request controlReque
 	if err != nil {
 		return reply, fmt.Errorf("the supervisor in %s did not answer (%w); see its log", c.Home, err)
 	}
-	if err := errors.Join(json.NewDecoder(response.Body).Decode(&reply), response.Body.Close()); err != nil {
+	defer func() { _ = response.Body.Close() }() // It has only been read.
+	if err := json.NewDecoder(response.Body).Decode(&reply); err != nil {
 		return reply, fmt.Errorf("the supervisor in %s gave no answer (%w); see its log", c.Home, err)
 	}
 	if rest, unknown := strings.CutPrefix(reply.Error, ErrUnknownOrder.Error()); unknown {
@@ -278,5 +301,5 @@ func (c Control) exchange(ctx context.Context, verb string, request controlReque
 	if reply.Status == nil {
 		return reply, errors.New(reply.Error)
 	}
-	return reply, nil
+	return reply, then()
 }

@@ -75,6 +75,10 @@ func (s *controlServer) listen(ctx context.Context, tasks *sync.WaitGroup) (*htt
 		answer, code := s.answer(w, r, access.Token)
 		w.WriteHeader(code)
 		_ = json.NewEncoder(w).Encode(answer) // It fails only if the caller has gone.
+		if answer.staysOpen && http.NewResponseController(w).Flush() == nil {
+			defer r.Context().Value(connectionKey{}).(*budget.Conn).Serve()()
+			<-r.Context().Done()
+		}
 	})
 	server := &http.Server{
 		BaseContext: func(net.Listener) context.Context { return ctx },
@@ -116,7 +120,7 @@ func (s *supervisor) execute(ctx context.Context, verb string, request controlRe
 	if err != nil {
 		return controlAnswer{Error: err.Error()}, http.StatusConflict
 	}
-	return controlAnswer{Status: s.status(ctx, verb == "status"), Data: data}, http.StatusOK
+	return controlAnswer{Status: s.status(ctx, verb == "status"), Data: data, staysOpen: request.Brief}, http.StatusOK
 }
 
 func (s *supervisor) obey(ctx context.Context, verb string, request controlRequest) error {
@@ -136,6 +140,9 @@ func (s *supervisor) obey(ctx context.Context, verb string, request controlReque
 	s.Log.Info("order from the operator", "order", verb, "ledgers", request.Ledgers)
 	switch verb {
 	case "hold":
+		if request.Brief {
+			return each(chosen, func(_ int, l *ledger) error { l.holdUntil(ctx); return nil })
+		}
 		return each(chosen, func(_ int, l *ledger) error { s.fleet.hold(l); return nil })
 	case "release":
 		return s.roller.release(ctx, chosen, request.Await)

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"cmp"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -11,7 +12,8 @@ import (
 	"harbor/internal/storage/disk"
 )
 
-// An operator's hold is an empty file as well, so that it outlasts the supervisor. Work on a disk may need a reboot.
+// An operator's hold is a file as well, so that it outlasts the supervisor. Work on a disk may need a reboot.
+// The file names itself, so that its copy in a backup holds nothing.
 
 func holdsPath(h home.Home) string { return h.Path("run", "held") }
 
@@ -20,16 +22,47 @@ func holdPath(h home.Home, id chain.LedgerID) string {
 }
 
 func (f *fleet) wasHeld(l *ledger) bool {
-	_, err := os.Stat(holdPath(f.Home, l.genesis.Ledger))
-	return err == nil
+	path := holdPath(f.Home, l.genesis.Ledger)
+	own, err := identityOf(path)
+	if err != nil {
+		return false
+	}
+	// A full disk may have left the file empty.
+	if named, err := home.ReadJSON[disk.Identity](path); err == nil && *named != own {
+		l.log.Info("the node's hold came with a copy of the home, and does not count")
+		return false
+	}
+	return true
+}
+
+func identityOf(path string) (disk.Identity, error) {
+	file, err := disk.Peek(path)
+	if err != nil {
+		return disk.Identity{}, err
+	}
+	stamp, err := disk.StampOf(file)
+	return stamp.Identity, cmp.Or(err, file.Close())
+}
+
+// nameHold writes in place, since a replacement would be another file.
+func nameHold(path string) error {
+	own, err := identityOf(path)
+	if err != nil {
+		return err
+	}
+	text, err := json.Marshal(own)
+	return cmp.Or(err, os.WriteFile(path, text, 0o600))
 }
 
 // hold ends a node even if the home cannot be written, which may be the very reason for the order.
 func (f *fleet) hold(l *ledger) {
 	l.hold()
-	if err := home.WriteFile(holdPath(f.Home, l.genesis.Ledger), nil); err != nil {
+	path := holdPath(f.Home, l.genesis.Ledger)
+	if err := home.WriteFile(path, nil); err != nil {
 		l.log.Warn("the node is held only until the supervisor's next start", "cause", err)
+		return
 	}
+	_ = nameHold(path) // An empty file holds the node too.
 }
 
 // forgetHolds precedes a release. One of all nodes also covers ledgers whose genesis has yet to be fetched again.

@@ -39,6 +39,8 @@ type runner struct {
 	retry  *time.Timer
 	closed bool
 	share  diskwatch.Share
+	// briefHold is closed when the hold is to end by itself. It is nil for an operator's hold, or for none.
+	briefHold <-chan struct{}
 
 	// mu is held only briefly, so that a listing never waits for a stop.
 	mu sync.Mutex
@@ -83,8 +85,7 @@ func (r *runner) change(apply func(*runnerState)) {
 func (r *runner) release() error {
 	r.acting.Lock()
 	defer r.acting.Unlock()
-	r.change(func(s *runnerState) { s.held = false })
-	return r.startAfresh()
+	return r.endHold()
 }
 
 // errWaits is why a retired ledger's node has not started, if that is no fault. Only endWait tries again.
@@ -100,8 +101,24 @@ func (r *runner) endWait() {
 func (r *runner) hold() {
 	r.acting.Lock()
 	defer r.acting.Unlock()
-	r.change(func(s *runnerState) { s.held = true })
-	r.end((*process).Kill)
+	r.beginHold(nil)
+}
+
+// holdUntil is hold until ctx ends, unless another order comes first. It leaves an operator's hold as it is.
+func (r *runner) holdUntil(ctx context.Context) {
+	r.acting.Lock()
+	defer r.acting.Unlock()
+	if r.state().held && r.briefHold == nil {
+		return
+	}
+	r.beginHold(ctx.Done())
+	context.AfterFunc(ctx, func() {
+		r.acting.Lock()
+		defer r.acting.Unlock()
+		if r.briefHold == ctx.Done() {
+			_ = r.endHold() // A failure is logged, and tried again.
+		}
+	})
 }
 
 // restart stops the node cleanly and starts it again, unless it is held.
@@ -146,6 +163,18 @@ func (r *runner) tellRetired() {
 }
 
 // The methods below need acting, or take it.
+
+func (r *runner) beginHold(until <-chan struct{}) {
+	r.briefHold = until
+	r.change(func(s *runnerState) { s.held = true })
+	r.end((*process).Kill)
+}
+
+func (r *runner) endHold() error {
+	r.briefHold = nil
+	r.change(func(s *runnerState) { s.held = false })
+	return r.startAfresh()
+}
 
 func (r *runner) end(how func(*process)) {
 	if r.retry != nil {

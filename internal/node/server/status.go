@@ -8,6 +8,7 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/crosschain/provider/ledgers"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
 )
@@ -29,10 +30,13 @@ func (s *service) GetStatus(_ context.Context, request *harborv1.GetStatusReques
 			WindowMissed: status.Window.Missed, WindowAttended: status.Window.Attended, WrongKey: status.WrongKey, Absent: status.Absent,
 		},
 	}
-	if genesis.Ledger != chain.ProviderID {
+	switch {
+	case genesis.Ledger != chain.ProviderID:
 		response.LeaseEndMs = uint64(head.LeaseEnd)
-	} else if request.ConsumerId != 0 {
+	case request.ConsumerId != 0:
 		response.ReadHeight = s.readHeight(chain.LedgerID(request.ConsumerId))
+	case request.ListConsumers:
+		response.Consumers = s.consumers()
 	}
 	for _, closing := range status.Closings {
 		response.Node.Closings = append(response.Node.Closings, &harborv1.Closing{Key: closing.Key.String(), Signature: closing.Signature[:]})
@@ -79,6 +83,23 @@ func (s *service) readHeight(consumer chain.LedgerID) (height *uint64) {
 		return nil
 	}
 	return height
+}
+
+// consumers needs no current state either.
+func (s *service) consumers() *harborv1.ConsumerList {
+	head, version := s.node.PinLast()
+	defer version.Release()
+	list := new(harborv1.ConsumerList)
+	failed := readState(version, func() error {
+		for _, r := range ledgers.Consumers(s.roleView(head, version)) {
+			list.Entries = append(list.Entries, &harborv1.ConsumerList_Entry{LedgerId: uint32(r.ID), Name: r.Name, Slot: uint32(r.Slot)})
+		}
+		return nil
+	})
+	if failed != nil {
+		return nil
+	}
+	return list
 }
 
 func stateOf(head *ledger.Head, status engine.Status, now chain.Time) string {

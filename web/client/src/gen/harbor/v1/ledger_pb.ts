@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file harbor/v1/ledger.proto.
  */
 export const file_harbor_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChZoYXJib3IvdjEvbGVkZ2VyLnByb3RvEgloYXJib3IudjEiJwoQR2V0U3RhdHVzUmVxdWVzdBITCgtjb25zdW1lcl9pZBgBIAEoDSKHBAoRR2V0U3RhdHVzUmVzcG9uc2USDwoHbmV0d29yaxgBIAEoCRIRCglsZWRnZXJfaWQYAiABKA0SDAoEbmFtZRgDIAEoCRIMCgRzbG90GAQgASgNEg0KBXN0YXRlGAUgASgJEg4KBmhlaWdodBgGIAEoBBIPCgd0aW1lX21zGAcgASgEEh8KBXRlcm1zGAggASgLMhAuaGFyYm9yLnYxLlRlcm1zEiUKCHNldHRpbmdzGAkgASgLMhMuaGFyYm9yLnYxLlNldHRpbmdzEhQKDGxlYXNlX2VuZF9tcxgKIAEoBBIXCg9wcm92aWRlcl9oZWlnaHQYCyABKAQSFwoPbWF0dXJlZF90aHJvdWdoGAwgASgEEg8KB3VwZGF0ZXMYDSABKAQSFAoMcmV0aXJlX2F0X21zGA4gASgEEhQKDGZpcnN0X2hlaWdodBgPIAEoBBIjCgRub2RlGBAgASgLMhUuaGFyYm9yLnYxLk5vZGVTdGF0dXMSDQoFcnVsZXMYESABKA0SEwoLc3RhdGVfYnl0ZXMYEiABKAQSGQoRc3RhdGVfbGltaXRfYnl0ZXMYEyABKAQSEwoLc3RhdGVfcHJpY2UYFCABKAQSEgoKbG9nX2hlaWdodBgVIAEoBBIYCgtyZWFkX2hlaWdodBgWIAEoBEgAiAEBQg4KDF9yZWFkX2hlaWdodCLQAgoKTm9kZVN0YXR1cxINCgVyb3VuZBgBIAEoDRIWCg5uZXR3b3JrX2hlaWdodBgCIAEoBBIRCgljYXVnaHRfdXAYAyABKAgSEQoJdmFsaWRhdG9yGAQgASgJEg8KB3NpZ25pbmcYBSABKAgSDgoGbWlzc2VkGAYgASgEEg0KBXBlZXJzGAcgASgNEhAKCHBvb2xfdHhzGAggASgNEhIKCnBvb2xfYnl0ZXMYCSABKA0SDwoHcHJvYmxlbRgKIAEoCRIVCg13aW5kb3dfbWlzc2VkGAsgASgEEhcKD3dpbmRvd19hdHRlbmRlZBgMIAEoBBIRCgl3cm9uZ19rZXkYDSABKAgSDgoGYWJzZW50GA4gAygJEiQKCGNsb3NpbmdzGA8gAygLMhIuaGFyYm9yLnYxLkNsb3NpbmcSFQoNbG9ja2VkX2hlYWRlchgQIAEoDCIpCgdDbG9zaW5nEgsKA2tleRgBIAEoCRIRCglzaWduYXR1cmUYAiABKAwiFwoVR2V0QXBwbGljYXRpb25SZXF1ZXN0ImAKFkdldEFwcGxpY2F0aW9uUmVzcG9uc2USGAoQZGVzY3JpcHRpb25fanNvbhgBIAEoCRIsCgxlbmRvcnNlbWVudHMYAiADKAsyFi5oYXJib3IudjEuRW5kb3JzZW1lbnQiLQoLRW5kb3JzZW1lbnQSCwoDa2V5GAEgASgJEhEKCXNpZ25hdHVyZRgCIAEoCSITChFHZXRHZW5lc2lzUmVxdWVzdCI5ChJHZXRHZW5lc2lzUmVzcG9uc2USIwoHZ2VuZXNpcxgBIAEoCzISLmhhcmJvci52MS5HZW5lc2lzIlAKDVN1Ym1pdFJlcXVlc3QSFAoMdHJhbnNhY3Rpb25zGAEgAygMEg8KB3dhaXRfbXMYAiABKA0SGAoQdHJhbnNhY3Rpb25zX2hleBgDIAMoCSJpCgxXYXRjaFJlcXVlc3QSFAoMdHJhbnNhY3Rpb25zGAEgAygMEgsKA2lkcxgCIAMoCRIUCgxoZWFydGJlYXRfbXMYAyABKA0SDwoHY29tcGFjdBgEIAEoCBIPCgdiYWNrbG9nGAUgASgIIv0BCghQcm9ncmVzcxIXCg9hbnN3ZXJzX3JlcXVlc3QYASABKAgSEAoIYWNjZXB0ZWQYAiADKAkSJAoIcmVmdXNhbHMYAyADKAsyEi5oYXJib3IudjEuUmVmdXNhbBIlCghyZWNlaXB0cxgEIAMoCzITLmhhcmJvci52MS5SZWNlaXB0cxIPCgdleHBpcmVkGAUgAygJEg8KB3Vua25vd24YBiADKAkSDgoGaGVpZ2h0GAcgASgEEg8KB3RpbWVfbXMYCCABKAQSEwoLY2F0Y2hpbmdfdXAYCSABKAgSDwoHZHJvcHBlZBgKIAMoCRIQCghzdHJhbmRlZBgLIAEoCCJaCgdSZWZ1c2FsEg0KBWluZGV4GAEgASgNEgoKAmlkGAIgASgJEgwKBGNvZGUYAyABKAkSDgoGZGV0YWlsGAQgASgJEhYKDnJldHJ5X2FmdGVyX21zGAUgASgNIp4BCghSZWNlaXB0cxIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISKAoHcmVzdWx0cxgCIAMoCzIXLmhhcmJvci52MS5Qcm92ZW5SZXN1bHQSDwoHaW5kZXhlcxgDIAMoDRIXCg9lbmNvZGVkX3Jlc3VsdHMYBCADKAwSEwoLam9pbnRfcHJvb2YYBSABKAwiNAoVR2V0VHJhbnNhY3Rpb25SZXF1ZXN0EgoKAmlkGAEgASgJEg8KB3dhaXRfbXMYAiABKA0iqQEKFkdldFRyYW5zYWN0aW9uUmVzcG9uc2USDgoGc3RhdHVzGAEgASgJEisKC3RyYW5zYWN0aW9uGAIgASgLMhYuaGFyYm9yLnYxLlRyYW5zYWN0aW9uEicKBnJlc3VsdBgDIAEoCzIXLmhhcmJvci52MS5Qcm92ZW5SZXN1bHQSKQoFYmxvY2sYBCABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyItABCgtUcmFuc2FjdGlvbhIKCgJpZBgBIAEoCRIOCgZzZW5kZXIYAiABKAkSEQoJZXhwaXJ5X21zGAMgASgEEg8KB21heF9mZWUYBCABKAQSDQoFYWZ0ZXIYBSABKAkSDAoEbWVtbxgGIAEoCRIoCgpvcGVyYXRpb25zGAcgAygLMhQuaGFyYm9yLnYxLk9wZXJhdGlvbhILCgNyYXcYCCABKAwSDQoFcGF5ZXIYCSABKAkSDAoEa2V5cxgKIAMoCRIQCghwcm9wb3NhbBgLIAEoBCIxCglPcGVyYXRpb24SDAoEa2luZBgBIAEoCRIWCg5hcmd1bWVudHNfanNvbhgCIAEoCSI6Cg9TaW11bGF0ZVJlcXVlc3QSEwoLdHJhbnNhY3Rpb24YASABKAwSEgoKbWluX2hlaWdodBgCIAEoBCKCAQoQU2ltdWxhdGVSZXNwb25zZRIhCgZyZXN1bHQYASABKAsyES5oYXJib3IudjEuUmVzdWx0Eg8KB3JlZnVzYWwYAiABKAkSDwoHbWVzc2FnZRgDIAEoCRILCgNmZWUYBCABKAQSDAoEd29yaxgFIAEoBBIOCgZoZWlnaHQYBiABKAQiNAoSR2V0U3RhbmRpbmdSZXF1ZXN0Eg0KBW5vbmNlGAEgASgJEg8KB3dhaXRfbXMYAiABKA0ijQEKE0dldFN0YW5kaW5nUmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyEh4KBXRyYWlsGAIgAygLMg8uaGFyYm9yLnYxLlN0ZXASKwoLd2hlcmVhYm91dHMYAyADKAsyFi5oYXJib3IudjEuV2hlcmVhYm91dHMiJQoEU3RlcBIOCgZiZWZvcmUYASABKAwSDQoFYWZ0ZXIYAiABKAwiXgoLV2hlcmVhYm91dHMSCwoDa2V5GAEgASgJEg4KBmhlaWdodBgCIAEoBBINCgVyb3VuZBgDIAEoDRIQCgh1bmxvY2tlZBgEIAEoCBIRCglzaWduYXR1cmUYBSABKAwiRQoQR2V0SGVhZGVyUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEAoIc2luY2VfbXMYAiABKAQSDwoHd2FpdF9tcxgDIAEoDSI+ChFHZXRIZWFkZXJSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIiKwoUU3RyZWFtSGVhZGVyc1JlcXVlc3QSEwoLZnJvbV9oZWlnaHQYASABKAQiQgoVU3RyZWFtSGVhZGVyc1Jlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlciIlChNHZXRNaWxlc3RvbmVSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBCJQChRHZXRNaWxlc3RvbmVSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISDQoFcHJvb2YYAiABKAwiNAoTR2V0QW5jZXN0b3JzUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSDQoFY291bnQYAiABKA0iJwoUR2V0QW5jZXN0b3JzUmVzcG9uc2USDwoHaGVhZGVycxgBIAMoDCKHAQoQR2V0QmxvY2tzUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBBINCgVjb3VudBgCIAEoDRIRCgl3aXRoX2JvZHkYAyABKAgSFAoMd2l0aF9yZXN1bHRzGAQgASgIEg8KB3dhaXRfbXMYBSABKA0SFQoNa25vd25fc2lnbmVycxgGIAEoCSJMChFHZXRCbG9ja3NSZXNwb25zZRInCgZibG9ja3MYASADKAsyFy5oYXJib3IudjEuRW5jb2RlZEJsb2NrEg4KBmhlaWdodBgCIAEoBCJ/CgxFbmNvZGVkQmxvY2sSKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyEgwKBGJvZHkYAiABKAwSDwoHcmVzdWx0cxgDIAMoDBIlCgdzaWduZXJzGAQgAygLMhQuaGFyYm9yLnYxLlZhbGlkYXRvciJECg9HZXRCbG9ja1JlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhIKCmZyb21faW5kZXgYAiABKA0SDQoFY291bnQYAyABKA0i9gEKEEdldEJsb2NrUmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyEiwKDHRyYW5zYWN0aW9ucxgCIAMoCzIWLmhhcmJvci52MS5UcmFuc2FjdGlvbhIiCgdyZXN1bHRzGAMgAygLMhEuaGFyYm9yLnYxLlJlc3VsdBIgCgZldmVudHMYBCADKAsyEC5oYXJib3IudjEuRXZlbnQSKgoKYXR0ZW5kYW5jZRgFIAEoCzIWLmhhcmJvci52MS5DZXJ0aWZpY2F0ZRIXCg9kZWxpdmVyaWVzX2pzb24YBiADKAkiJgoUR2V0VmFsaWRhdG9yc1JlcXVlc3QSDgoGaGVpZ2h0GAEgASgEIlEKFUdldFZhbGlkYXRvcnNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKAoKdmFsaWRhdG9ycxgCIAMoCzIULmhhcmJvci52MS5WYWxpZGF0b3IiJQoUR2V0QXR0ZW5kYW5jZVJlcXVlc3QSDQoFY291bnQYASABKA0iagoVR2V0QXR0ZW5kYW5jZVJlc3BvbnNlEhMKC2Zyb21faGVpZ2h0GAEgASgEEhEKCXRvX2hlaWdodBgCIAEoBBIpCgp2YWxpZGF0b3JzGAMgAygLMhUuaGFyYm9yLnYxLkF0dGVuZGFuY2UiSAoKQXR0ZW5kYW5jZRIMCgRuYW1lGAEgASgJEgsKA2R1ZRgCIAEoDRIQCghhdHRlbmRlZBgDIAEoDRINCgVtYXJrcxgEIAEoCSKXAQoMUXVlcnlSZXF1ZXN0EgwKBG5hbWUYASABKAkSFAoMcmVxdWVzdF9qc29uGAIgASgJEhIKCm1pbl9oZWlnaHQYAyABKAQSDQoFcHJvdmUYBCABKAgSFAoMa25vd25faGVpZ2h0GAUgASgEEhQKDGNvdW50c190dXJucxgGIAEoCBIUCgx0YWtlc191bmRvbmUYByABKAgi4wEKDVF1ZXJ5UmVzcG9uc2USEwoLYW5zd2VyX2pzb24YASABKAkSDwoHZmFpbHVyZRgCIAEoCRIOCgZkZXRhaWwYAyABKAkSDgoGaGVpZ2h0GAQgASgEEg8KB3RpbWVfbXMYBSABKAQSDQoFcHJvb2YYBiABKAwSKQoFYmxvY2sYByABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyEhQKDGxlYXNlX2VuZF9tcxgIIAEoBBIUCgxub2RlX3RpbWVfbXMYCSABKAQSFQoNbGVhc3Rfd2FpdF9tcxgKIAEoBCJPCgZDdXJzb3ISDgoGaGVpZ2h0GAEgASgEEg0KBWluZGV4GAIgASgNEhEKCWxlZGdlcl9pZBgDIAEoDRITCgtvbl9wcm92aWRlchgEIAEoCCJYChNTdHJlYW1FdmVudHNSZXF1ZXN0EiAKBWFmdGVyGAEgASgLMhEuaGFyYm9yLnYxLkN1cnNvchIPCgdhY2NvdW50GAIgASgJEg4KBmZvbGxvdxgDIAEoCCJhChRTdHJlYW1FdmVudHNSZXNwb25zZRImCgZldmVudHMYASADKAsyFi5oYXJib3IudjEuUGxhY2VkRXZlbnQSIQoGY3Vyc29yGAIgASgLMhEuaGFyYm9yLnYxLkN1cnNvciJ8CgtQbGFjZWRFdmVudBIhCgZjdXJzb3IYASABKAsyES5oYXJib3IudjEuQ3Vyc29yEg8KB3RpbWVfbXMYAiABKAQSCgoCaWQYAyABKAkSHwoFZXZlbnQYBCABKAsyEC5oYXJib3IudjEuRXZlbnQSDAoEbWVtbxgFIAEoCSJMChFHZXRIaXN0b3J5UmVxdWVzdBIPCgdhY2NvdW50GAEgASgJEhMKC2Zyb21faGVpZ2h0GAIgASgEEhEKCXRvX2hlaWdodBgDIAEoBCKAAQoSR2V0SGlzdG9yeVJlc3BvbnNlEhcKD29wZW5pbmdfYmFsYW5jZRgBIAEoBBIVCg1vcGVuaW5nX3Byb29mGAIgASgMEicKBmJsb2NrcxgDIAMoCzIXLmhhcmJvci52MS5IaXN0b3J5QmxvY2sSEQoJdG9faGVpZ2h0GAQgASgEIkoKDEhpc3RvcnlCbG9jaxIkCgdyZXN1bHRzGAEgASgLMhMuaGFyYm9yLnYxLlJlY2VpcHRzEhQKDHRyYW5zYWN0aW9ucxgCIAMoDCItCg1HZXRMb2dSZXF1ZXN0Eg0KBWFmdGVyGAEgASgEEg0KBWNvdW50GAIgASgNInQKDkdldExvZ1Jlc3BvbnNlEiEKBmJlZm9yZRgBIAEoCzIRLmhhcmJvci52MS5Mb2dFbmQSDwoHZW50cmllcxgCIAMoDBIeCgNlbmQYAyABKAsyES5oYXJib3IudjEuTG9nRW5kEg4KBmhlaWdodBgEIAEoBCJMChNHZXRUcmFuc2ZlcnNSZXF1ZXN0EhQKDHRvX2xlZGdlcl9pZBgBIAEoDRINCgVhZnRlchgCIAEoBBIQCgh0b19ydWxlcxgDIAEoDSJVChRHZXRUcmFuc2ZlcnNSZXNwb25zZRIMCgRzZW50GAEgASgEEhAKCHJlY2VpdmVkGAIgASgEEg0KBXByb29mGAMgASgMEg4KBmhlaWdodBgEIAEoBCI/Cg9HZXRJbmJveFJlcXVlc3QSFgoOZnJvbV9sZWRnZXJfaWQYASABKA0SFAoMd2l0aF90cnVzdGVkGAIgASgIIuoCChBHZXRJbmJveFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIPCgd0aW1lX21zGAIgASgEEh4KA2xvZxgDIAEoCzIRLmhhcmJvci52MS5Mb2dFbmQSFwoPbWF0dXJlZF90aHJvdWdoGAQgASgEEiUKB3RydXN0ZWQYBSADKAsyFC5oYXJib3IudjEuVmFsaWRhdG9yEhMKC293bl90aW1lX21zGAYgASgEEiUKCHNldHRpbmdzGAcgASgLMhMuaGFyYm9yLnYxLlNldHRpbmdzEhcKD3Rha2VzX3RyYW5zZmVycxgIIAEoCBIaChJ0cmFuc2ZlcnNfcmVjZWl2ZWQYCSABKAQSGwoTdHJhbnNmZXJzX2NvbmZpcm1lZBgKIAEoBBIVCg1vd25fbGVkZ2VyX2lkGAsgASgNEg0KBXJ1bGVzGAwgASgNEiEKGWF3YWl0c19wcm9vZl9vZl90cmFuc2ZlcnMYDSABKAgiIgoORGVsaXZlclJlcXVlc3QSEAoIZGVsaXZlcnkYASABKAwiJAoPRGVsaXZlclJlc3BvbnNlEhEKCXJlZHVuZGFudBgBIAEoCCJSCg9XYWl0VHVyblJlcXVlc3QSFQoNc2VydmVkX2hlaWdodBgBIAEoBBIXCg9ldmlkZW5jZV9kaWdlc3QYAiABKAkSDwoHd2FpdF9tcxgDIAEoDSJtChBXYWl0VHVyblJlc3BvbnNlEg4KBndhbnRlZBgBIAEoCBIOCgZoYWx0ZWQYAiABKAgSDgoGaGVpZ2h0GAMgASgEEhAKCGV2aWRlbmNlGAQgAygMEhcKD2V2aWRlbmNlX2RpZ2VzdBgFIAEoCSIyChRQdXRGaXJzdFN0YXRlUmVxdWVzdBIMCgRyb290GAEgASgJEgwKBGRhdGEYAiABKAwiFwoVUHV0Rmlyc3RTdGF0ZVJlc3BvbnNlIiQKFEdldEZpcnN0U3RhdGVSZXF1ZXN0EgwKBHJvb3QYASABKAkiJQoVR2V0Rmlyc3RTdGF0ZVJlc3BvbnNlEgwKBGRhdGEYASABKAwiMAoQUHV0TW9kdWxlUmVxdWVzdBIOCgZzaGEyNTYYASABKAkSDAoEZGF0YRgCIAEoDCITChFQdXRNb2R1bGVSZXNwb25zZSIiChBHZXRNb2R1bGVSZXF1ZXN0Eg4KBnNoYTI1NhgBIAEoCSIhChFHZXRNb2R1bGVSZXNwb25zZRIMCgRkYXRhGAEgASgMIiMKDUV4cG9ydFJlcXVlc3QSEgoKbWluX2hlaWdodBgBIAEoBCJJCg5FeHBvcnRSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISDAoEZGF0YRgCIAEoDDK/EQoNTGVkZ2VyU2VydmljZRJGCglHZXRTdGF0dXMSGy5oYXJib3IudjEuR2V0U3RhdHVzUmVxdWVzdBocLmhhcmJvci52MS5HZXRTdGF0dXNSZXNwb25zZRJJCgpHZXRHZW5lc2lzEhwuaGFyYm9yLnYxLkdldEdlbmVzaXNSZXF1ZXN0Gh0uaGFyYm9yLnYxLkdldEdlbmVzaXNSZXNwb25zZRJVCg5HZXRBcHBsaWNhdGlvbhIgLmhhcmJvci52MS5HZXRBcHBsaWNhdGlvblJlcXVlc3QaIS5oYXJib3IudjEuR2V0QXBwbGljYXRpb25SZXNwb25zZRI3CgZTdWJtaXQSGC5oYXJib3IudjEuU3VibWl0UmVxdWVzdBoTLmhhcmJvci52MS5Qcm9ncmVzcxI3CgVXYXRjaBIXLmhhcmJvci52MS5XYXRjaFJlcXVlc3QaEy5oYXJib3IudjEuUHJvZ3Jlc3MwARI8CghQaXBlbGluZRIXLmhhcmJvci52MS5XYXRjaFJlcXVlc3QaEy5oYXJib3IudjEuUHJvZ3Jlc3MoATABElUKDkdldFRyYW5zYWN0aW9uEiAuaGFyYm9yLnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBohLmhhcmJvci52MS5HZXRUcmFuc2FjdGlvblJlc3BvbnNlEkMKCFNpbXVsYXRlEhouaGFyYm9yLnYxLlNpbXVsYXRlUmVxdWVzdBobLmhhcmJvci52MS5TaW11bGF0ZVJlc3BvbnNlEkwKC0dldFN0YW5kaW5nEh0uaGFyYm9yLnYxLkdldFN0YW5kaW5nUmVxdWVzdBoeLmhhcmJvci52MS5HZXRTdGFuZGluZ1Jlc3BvbnNlEkYKCUdldEhlYWRlchIbLmhhcmJvci52MS5HZXRIZWFkZXJSZXF1ZXN0GhwuaGFyYm9yLnYxLkdldEhlYWRlclJlc3BvbnNlElQKDVN0cmVhbUhlYWRlcnMSHy5oYXJib3IudjEuU3RyZWFtSGVhZGVyc1JlcXVlc3QaIC5oYXJib3IudjEuU3RyZWFtSGVhZGVyc1Jlc3BvbnNlMAESTwoMR2V0TWlsZXN0b25lEh4uaGFyYm9yLnYxLkdldE1pbGVzdG9uZVJlcXVlc3QaHy5oYXJib3IudjEuR2V0TWlsZXN0b25lUmVzcG9uc2USTwoMR2V0QW5jZXN0b3JzEh4uaGFyYm9yLnYxLkdldEFuY2VzdG9yc1JlcXVlc3QaHy5oYXJib3IudjEuR2V0QW5jZXN0b3JzUmVzcG9uc2USRgoJR2V0QmxvY2tzEhsuaGFyYm9yLnYxLkdldEJsb2Nrc1JlcXVlc3QaHC5oYXJib3IudjEuR2V0QmxvY2tzUmVzcG9uc2USQwoIR2V0QmxvY2sSGi5oYXJib3IudjEuR2V0QmxvY2tSZXF1ZXN0GhsuaGFyYm9yLnYxLkdldEJsb2NrUmVzcG9uc2USUgoNR2V0VmFsaWRhdG9ycxIfLmhhcmJvci52MS5HZXRWYWxpZGF0b3JzUmVxdWVzdBogLmhhcmJvci52MS5HZXRWYWxpZGF0b3JzUmVzcG9uc2USUgoNR2V0QXR0ZW5kYW5jZRIfLmhhcmJvci52MS5HZXRBdHRlbmRhbmNlUmVxdWVzdBogLmhhcmJvci52MS5HZXRBdHRlbmRhbmNlUmVzcG9uc2USOgoFUXVlcnkSFy5oYXJib3IudjEuUXVlcnlSZXF1ZXN0GhguaGFyYm9yLnYxLlF1ZXJ5UmVzcG9uc2USUQoMU3RyZWFtRXZlbnRzEh4uaGFyYm9yLnYxLlN0cmVhbUV2ZW50c1JlcXVlc3QaHy5oYXJib3IudjEuU3RyZWFtRXZlbnRzUmVzcG9uc2UwARJJCgpHZXRIaXN0b3J5EhwuaGFyYm9yLnYxLkdldEhpc3RvcnlSZXF1ZXN0Gh0uaGFyYm9yLnYxLkdldEhpc3RvcnlSZXNwb25zZRI9CgZHZXRMb2cSGC5oYXJib3IudjEuR2V0TG9nUmVxdWVzdBoZLmhhcmJvci52MS5HZXRMb2dSZXNwb25zZRJPCgxHZXRUcmFuc2ZlcnMSHi5oYXJib3IudjEuR2V0VHJhbnNmZXJzUmVxdWVzdBofLmhhcmJvci52MS5HZXRUcmFuc2ZlcnNSZXNwb25zZRJDCghHZXRJbmJveBIaLmhhcmJvci52MS5HZXRJbmJveFJlcXVlc3QaGy5oYXJib3IudjEuR2V0SW5ib3hSZXNwb25zZRJACgdEZWxpdmVyEhkuaGFyYm9yLnYxLkRlbGl2ZXJSZXF1ZXN0GhouaGFyYm9yLnYxLkRlbGl2ZXJSZXNwb25zZRJDCghXYWl0VHVybhIaLmhhcmJvci52MS5XYWl0VHVyblJlcXVlc3QaGy5oYXJib3IudjEuV2FpdFR1cm5SZXNwb25zZRJUCg1QdXRGaXJzdFN0YXRlEh8uaGFyYm9yLnYxLlB1dEZpcnN0U3RhdGVSZXF1ZXN0GiAuaGFyYm9yLnYxLlB1dEZpcnN0U3RhdGVSZXNwb25zZSgBElQKDUdldEZpcnN0U3RhdGUSHy5oYXJib3IudjEuR2V0Rmlyc3RTdGF0ZVJlcXVlc3QaIC5oYXJib3IudjEuR2V0Rmlyc3RTdGF0ZVJlc3BvbnNlMAESSAoJUHV0TW9kdWxlEhsuaGFyYm9yLnYxLlB1dE1vZHVsZVJlcXVlc3QaHC5oYXJib3IudjEuUHV0TW9kdWxlUmVzcG9uc2UoARJICglHZXRNb2R1bGUSGy5oYXJib3IudjEuR2V0TW9kdWxlUmVxdWVzdBocLmhhcmJvci52MS5HZXRNb2R1bGVSZXNwb25zZTABEj8KBkV4cG9ydBIYLmhhcmJvci52MS5FeHBvcnRSZXF1ZXN0GhkuaGFyYm9yLnYxLkV4cG9ydFJlc3BvbnNlMAFCFVoTaGFyYm9yL2FwaS9oYXJib3J2MWIGcHJvdG8z", [file_harbor_v1_chain]);
+  fileDesc("ChZoYXJib3IvdjEvbGVkZ2VyLnByb3RvEgloYXJib3IudjEiPwoQR2V0U3RhdHVzUmVxdWVzdBITCgtjb25zdW1lcl9pZBgBIAEoDRIWCg5saXN0X2NvbnN1bWVycxgCIAEoCCKzBAoRR2V0U3RhdHVzUmVzcG9uc2USDwoHbmV0d29yaxgBIAEoCRIRCglsZWRnZXJfaWQYAiABKA0SDAoEbmFtZRgDIAEoCRIMCgRzbG90GAQgASgNEg0KBXN0YXRlGAUgASgJEg4KBmhlaWdodBgGIAEoBBIPCgd0aW1lX21zGAcgASgEEh8KBXRlcm1zGAggASgLMhAuaGFyYm9yLnYxLlRlcm1zEiUKCHNldHRpbmdzGAkgASgLMhMuaGFyYm9yLnYxLlNldHRpbmdzEhQKDGxlYXNlX2VuZF9tcxgKIAEoBBIXCg9wcm92aWRlcl9oZWlnaHQYCyABKAQSFwoPbWF0dXJlZF90aHJvdWdoGAwgASgEEg8KB3VwZGF0ZXMYDSABKAQSFAoMcmV0aXJlX2F0X21zGA4gASgEEhQKDGZpcnN0X2hlaWdodBgPIAEoBBIjCgRub2RlGBAgASgLMhUuaGFyYm9yLnYxLk5vZGVTdGF0dXMSDQoFcnVsZXMYESABKA0SEwoLc3RhdGVfYnl0ZXMYEiABKAQSGQoRc3RhdGVfbGltaXRfYnl0ZXMYEyABKAQSEwoLc3RhdGVfcHJpY2UYFCABKAQSEgoKbG9nX2hlaWdodBgVIAEoBBIYCgtyZWFkX2hlaWdodBgWIAEoBEgAiAEBEioKCWNvbnN1bWVycxgXIAEoCzIXLmhhcmJvci52MS5Db25zdW1lckxpc3RCDgoMX3JlYWRfaGVpZ2h0InYKDENvbnN1bWVyTGlzdBIuCgdlbnRyaWVzGAEgAygLMh0uaGFyYm9yLnYxLkNvbnN1bWVyTGlzdC5FbnRyeRo2CgVFbnRyeRIRCglsZWRnZXJfaWQYASABKA0SDAoEbmFtZRgCIAEoCRIMCgRzbG90GAMgASgNItACCgpOb2RlU3RhdHVzEg0KBXJvdW5kGAEgASgNEhYKDm5ldHdvcmtfaGVpZ2h0GAIgASgEEhEKCWNhdWdodF91cBgDIAEoCBIRCgl2YWxpZGF0b3IYBCABKAkSDwoHc2lnbmluZxgFIAEoCBIOCgZtaXNzZWQYBiABKAQSDQoFcGVlcnMYByABKA0SEAoIcG9vbF90eHMYCCABKA0SEgoKcG9vbF9ieXRlcxgJIAEoDRIPCgdwcm9ibGVtGAogASgJEhUKDXdpbmRvd19taXNzZWQYCyABKAQSFwoPd2luZG93X2F0dGVuZGVkGAwgASgEEhEKCXdyb25nX2tleRgNIAEoCBIOCgZhYnNlbnQYDiADKAkSJAoIY2xvc2luZ3MYDyADKAsyEi5oYXJib3IudjEuQ2xvc2luZxIVCg1sb2NrZWRfaGVhZGVyGBAgASgMIikKB0Nsb3NpbmcSCwoDa2V5GAEgASgJEhEKCXNpZ25hdHVyZRgCIAEoDCIXChVHZXRBcHBsaWNhdGlvblJlcXVlc3QiYAoWR2V0QXBwbGljYXRpb25SZXNwb25zZRIYChBkZXNjcmlwdGlvbl9qc29uGAEgASgJEiwKDGVuZG9yc2VtZW50cxgCIAMoCzIWLmhhcmJvci52MS5FbmRvcnNlbWVudCItCgtFbmRvcnNlbWVudBILCgNrZXkYASABKAkSEQoJc2lnbmF0dXJlGAIgASgJIhMKEUdldEdlbmVzaXNSZXF1ZXN0IjkKEkdldEdlbmVzaXNSZXNwb25zZRIjCgdnZW5lc2lzGAEgASgLMhIuaGFyYm9yLnYxLkdlbmVzaXMiUAoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSDwoHd2FpdF9tcxgCIAEoDRIYChB0cmFuc2FjdGlvbnNfaGV4GAMgAygJImkKDFdhdGNoUmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSCwoDaWRzGAIgAygJEhQKDGhlYXJ0YmVhdF9tcxgDIAEoDRIPCgdjb21wYWN0GAQgASgIEg8KB2JhY2tsb2cYBSABKAgi/QEKCFByb2dyZXNzEhcKD2Fuc3dlcnNfcmVxdWVzdBgBIAEoCBIQCghhY2NlcHRlZBgCIAMoCRIkCghyZWZ1c2FscxgDIAMoCzISLmhhcmJvci52MS5SZWZ1c2FsEiUKCHJlY2VpcHRzGAQgAygLMhMuaGFyYm9yLnYxLlJlY2VpcHRzEg8KB2V4cGlyZWQYBSADKAkSDwoHdW5rbm93bhgGIAMoCRIOCgZoZWlnaHQYByABKAQSDwoHdGltZV9tcxgIIAEoBBITCgtjYXRjaGluZ191cBgJIAEoCBIPCgdkcm9wcGVkGAogAygJEhAKCHN0cmFuZGVkGAsgASgIIloKB1JlZnVzYWwSDQoFaW5kZXgYASABKA0SCgoCaWQYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZkZXRhaWwYBCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKA0ingEKCFJlY2VpcHRzEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchIoCgdyZXN1bHRzGAIgAygLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdBIPCgdpbmRleGVzGAMgAygNEhcKD2VuY29kZWRfcmVzdWx0cxgEIAMoDBITCgtqb2ludF9wcm9vZhgFIAEoDCI0ChVHZXRUcmFuc2FjdGlvblJlcXVlc3QSCgoCaWQYASABKAkSDwoHd2FpdF9tcxgCIAEoDSKpAQoWR2V0VHJhbnNhY3Rpb25SZXNwb25zZRIOCgZzdGF0dXMYASABKAkSKwoLdHJhbnNhY3Rpb24YAiABKAsyFi5oYXJib3IudjEuVHJhbnNhY3Rpb24SJwoGcmVzdWx0GAMgASgLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdBIpCgVibG9jaxgEIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIi0AEKC1RyYW5zYWN0aW9uEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIRCglleHBpcnlfbXMYAyABKAQSDwoHbWF4X2ZlZRgEIAEoBBINCgVhZnRlchgFIAEoCRIMCgRtZW1vGAYgASgJEigKCm9wZXJhdGlvbnMYByADKAsyFC5oYXJib3IudjEuT3BlcmF0aW9uEgsKA3JhdxgIIAEoDBINCgVwYXllchgJIAEoCRIMCgRrZXlzGAogAygJEhAKCHByb3Bvc2FsGAsgASgEIjEKCU9wZXJhdGlvbhIMCgRraW5kGAEgASgJEhYKDmFyZ3VtZW50c19qc29uGAIgASgJIjoKD1NpbXVsYXRlUmVxdWVzdBITCgt0cmFuc2FjdGlvbhgBIAEoDBISCgptaW5faGVpZ2h0GAIgASgEIoIBChBTaW11bGF0ZVJlc3BvbnNlEiEKBnJlc3VsdBgBIAEoCzIRLmhhcmJvci52MS5SZXN1bHQSDwoHcmVmdXNhbBgCIAEoCRIPCgdtZXNzYWdlGAMgASgJEgsKA2ZlZRgEIAEoBBIMCgR3b3JrGAUgASgEEg4KBmhlaWdodBgGIAEoBCI0ChJHZXRTdGFuZGluZ1JlcXVlc3QSDQoFbm9uY2UYASABKAkSDwoHd2FpdF9tcxgCIAEoDSKNAQoTR2V0U3RhbmRpbmdSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISHgoFdHJhaWwYAiADKAsyDy5oYXJib3IudjEuU3RlcBIrCgt3aGVyZWFib3V0cxgDIAMoCzIWLmhhcmJvci52MS5XaGVyZWFib3V0cyIlCgRTdGVwEg4KBmJlZm9yZRgBIAEoDBINCgVhZnRlchgCIAEoDCJeCgtXaGVyZWFib3V0cxILCgNrZXkYASABKAkSDgoGaGVpZ2h0GAIgASgEEg0KBXJvdW5kGAMgASgNEhAKCHVubG9ja2VkGAQgASgIEhEKCXNpZ25hdHVyZRgFIAEoDCJFChBHZXRIZWFkZXJSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBIQCghzaW5jZV9tcxgCIAEoBBIPCgd3YWl0X21zGAMgASgNIj4KEUdldEhlYWRlclJlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlciIrChRTdHJlYW1IZWFkZXJzUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBCJCChVTdHJlYW1IZWFkZXJzUmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyIiUKE0dldE1pbGVzdG9uZVJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEIlAKFEdldE1pbGVzdG9uZVJlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchINCgVwcm9vZhgCIAEoDCI0ChNHZXRBbmNlc3RvcnNSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBINCgVjb3VudBgCIAEoDSInChRHZXRBbmNlc3RvcnNSZXNwb25zZRIPCgdoZWFkZXJzGAEgAygMIocBChBHZXRCbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEg0KBWNvdW50GAIgASgNEhEKCXdpdGhfYm9keRgDIAEoCBIUCgx3aXRoX3Jlc3VsdHMYBCABKAgSDwoHd2FpdF9tcxgFIAEoDRIVCg1rbm93bl9zaWduZXJzGAYgASgJIkwKEUdldEJsb2Nrc1Jlc3BvbnNlEicKBmJsb2NrcxgBIAMoCzIXLmhhcmJvci52MS5FbmNvZGVkQmxvY2sSDgoGaGVpZ2h0GAIgASgEIn8KDEVuY29kZWRCbG9jaxIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISDAoEYm9keRgCIAEoDBIPCgdyZXN1bHRzGAMgAygMEiUKB3NpZ25lcnMYBCADKAsyFC5oYXJib3IudjEuVmFsaWRhdG9yIkQKD0dldEJsb2NrUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEgoKZnJvbV9pbmRleBgCIAEoDRINCgVjb3VudBgDIAEoDSL2AQoQR2V0QmxvY2tSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISLAoMdHJhbnNhY3Rpb25zGAIgAygLMhYuaGFyYm9yLnYxLlRyYW5zYWN0aW9uEiIKB3Jlc3VsdHMYAyADKAsyES5oYXJib3IudjEuUmVzdWx0EiAKBmV2ZW50cxgEIAMoCzIQLmhhcmJvci52MS5FdmVudBIqCgphdHRlbmRhbmNlGAUgASgLMhYuaGFyYm9yLnYxLkNlcnRpZmljYXRlEhcKD2RlbGl2ZXJpZXNfanNvbhgGIAMoCSImChRHZXRWYWxpZGF0b3JzUmVxdWVzdBIOCgZoZWlnaHQYASABKAQiUQoVR2V0VmFsaWRhdG9yc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIoCgp2YWxpZGF0b3JzGAIgAygLMhQuaGFyYm9yLnYxLlZhbGlkYXRvciIlChRHZXRBdHRlbmRhbmNlUmVxdWVzdBINCgVjb3VudBgBIAEoDSJqChVHZXRBdHRlbmRhbmNlUmVzcG9uc2USEwoLZnJvbV9oZWlnaHQYASABKAQSEQoJdG9faGVpZ2h0GAIgASgEEikKCnZhbGlkYXRvcnMYAyADKAsyFS5oYXJib3IudjEuQXR0ZW5kYW5jZSJICgpBdHRlbmRhbmNlEgwKBG5hbWUYASABKAkSCwoDZHVlGAIgASgNEhAKCGF0dGVuZGVkGAMgASgNEg0KBW1hcmtzGAQgASgJIpcBCgxRdWVyeVJlcXVlc3QSDAoEbmFtZRgBIAEoCRIUCgxyZXF1ZXN0X2pzb24YAiABKAkSEgoKbWluX2hlaWdodBgDIAEoBBINCgVwcm92ZRgEIAEoCBIUCgxrbm93bl9oZWlnaHQYBSABKAQSFAoMY291bnRzX3R1cm5zGAYgASgIEhQKDHRha2VzX3VuZG9uZRgHIAEoCCLjAQoNUXVlcnlSZXNwb25zZRITCgthbnN3ZXJfanNvbhgBIAEoCRIPCgdmYWlsdXJlGAIgASgJEg4KBmRldGFpbBgDIAEoCRIOCgZoZWlnaHQYBCABKAQSDwoHdGltZV9tcxgFIAEoBBINCgVwcm9vZhgGIAEoDBIpCgVibG9jaxgHIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISFAoMbGVhc2VfZW5kX21zGAggASgEEhQKDG5vZGVfdGltZV9tcxgJIAEoBBIVCg1sZWFzdF93YWl0X21zGAogASgEIk8KBkN1cnNvchIOCgZoZWlnaHQYASABKAQSDQoFaW5kZXgYAiABKA0SEQoJbGVkZ2VyX2lkGAMgASgNEhMKC29uX3Byb3ZpZGVyGAQgASgIIlgKE1N0cmVhbUV2ZW50c1JlcXVlc3QSIAoFYWZ0ZXIYASABKAsyES5oYXJib3IudjEuQ3Vyc29yEg8KB2FjY291bnQYAiABKAkSDgoGZm9sbG93GAMgASgIImEKFFN0cmVhbUV2ZW50c1Jlc3BvbnNlEiYKBmV2ZW50cxgBIAMoCzIWLmhhcmJvci52MS5QbGFjZWRFdmVudBIhCgZjdXJzb3IYAiABKAsyES5oYXJib3IudjEuQ3Vyc29yInwKC1BsYWNlZEV2ZW50EiEKBmN1cnNvchgBIAEoCzIRLmhhcmJvci52MS5DdXJzb3ISDwoHdGltZV9tcxgCIAEoBBIKCgJpZBgDIAEoCRIfCgVldmVudBgEIAEoCzIQLmhhcmJvci52MS5FdmVudBIMCgRtZW1vGAUgASgJIkwKEUdldEhpc3RvcnlSZXF1ZXN0Eg8KB2FjY291bnQYASABKAkSEwoLZnJvbV9oZWlnaHQYAiABKAQSEQoJdG9faGVpZ2h0GAMgASgEIoABChJHZXRIaXN0b3J5UmVzcG9uc2USFwoPb3BlbmluZ19iYWxhbmNlGAEgASgEEhUKDW9wZW5pbmdfcHJvb2YYAiABKAwSJwoGYmxvY2tzGAMgAygLMhcuaGFyYm9yLnYxLkhpc3RvcnlCbG9jaxIRCgl0b19oZWlnaHQYBCABKAQiSgoMSGlzdG9yeUJsb2NrEiQKB3Jlc3VsdHMYASABKAsyEy5oYXJib3IudjEuUmVjZWlwdHMSFAoMdHJhbnNhY3Rpb25zGAIgAygMIi0KDUdldExvZ1JlcXVlc3QSDQoFYWZ0ZXIYASABKAQSDQoFY291bnQYAiABKA0idAoOR2V0TG9nUmVzcG9uc2USIQoGYmVmb3JlGAEgASgLMhEuaGFyYm9yLnYxLkxvZ0VuZBIPCgdlbnRyaWVzGAIgAygMEh4KA2VuZBgDIAEoCzIRLmhhcmJvci52MS5Mb2dFbmQSDgoGaGVpZ2h0GAQgASgEIkwKE0dldFRyYW5zZmVyc1JlcXVlc3QSFAoMdG9fbGVkZ2VyX2lkGAEgASgNEg0KBWFmdGVyGAIgASgEEhAKCHRvX3J1bGVzGAMgASgNIlUKFEdldFRyYW5zZmVyc1Jlc3BvbnNlEgwKBHNlbnQYASABKAQSEAoIcmVjZWl2ZWQYAiABKAQSDQoFcHJvb2YYAyABKAwSDgoGaGVpZ2h0GAQgASgEIj8KD0dldEluYm94UmVxdWVzdBIWCg5mcm9tX2xlZGdlcl9pZBgBIAEoDRIUCgx3aXRoX3RydXN0ZWQYAiABKAgi6gIKEEdldEluYm94UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEg8KB3RpbWVfbXMYAiABKAQSHgoDbG9nGAMgASgLMhEuaGFyYm9yLnYxLkxvZ0VuZBIXCg9tYXR1cmVkX3Rocm91Z2gYBCABKAQSJQoHdHJ1c3RlZBgFIAMoCzIULmhhcmJvci52MS5WYWxpZGF0b3ISEwoLb3duX3RpbWVfbXMYBiABKAQSJQoIc2V0dGluZ3MYByABKAsyEy5oYXJib3IudjEuU2V0dGluZ3MSFwoPdGFrZXNfdHJhbnNmZXJzGAggASgIEhoKEnRyYW5zZmVyc19yZWNlaXZlZBgJIAEoBBIbChN0cmFuc2ZlcnNfY29uZmlybWVkGAogASgEEhUKDW93bl9sZWRnZXJfaWQYCyABKA0SDQoFcnVsZXMYDCABKA0SIQoZYXdhaXRzX3Byb29mX29mX3RyYW5zZmVycxgNIAEoCCIiCg5EZWxpdmVyUmVxdWVzdBIQCghkZWxpdmVyeRgBIAEoDCIkCg9EZWxpdmVyUmVzcG9uc2USEQoJcmVkdW5kYW50GAEgASgIIlIKD1dhaXRUdXJuUmVxdWVzdBIVCg1zZXJ2ZWRfaGVpZ2h0GAEgASgEEhcKD2V2aWRlbmNlX2RpZ2VzdBgCIAEoCRIPCgd3YWl0X21zGAMgASgNIm0KEFdhaXRUdXJuUmVzcG9uc2USDgoGd2FudGVkGAEgASgIEg4KBmhhbHRlZBgCIAEoCBIOCgZoZWlnaHQYAyABKAQSEAoIZXZpZGVuY2UYBCADKAwSFwoPZXZpZGVuY2VfZGlnZXN0GAUgASgJIjIKFFB1dEZpcnN0U3RhdGVSZXF1ZXN0EgwKBHJvb3QYASABKAkSDAoEZGF0YRgCIAEoDCIXChVQdXRGaXJzdFN0YXRlUmVzcG9uc2UiJAoUR2V0Rmlyc3RTdGF0ZVJlcXVlc3QSDAoEcm9vdBgBIAEoCSIlChVHZXRGaXJzdFN0YXRlUmVzcG9uc2USDAoEZGF0YRgBIAEoDCIwChBQdXRNb2R1bGVSZXF1ZXN0Eg4KBnNoYTI1NhgBIAEoCRIMCgRkYXRhGAIgASgMIhMKEVB1dE1vZHVsZVJlc3BvbnNlIiIKEEdldE1vZHVsZVJlcXVlc3QSDgoGc2hhMjU2GAEgASgJIiEKEUdldE1vZHVsZVJlc3BvbnNlEgwKBGRhdGEYASABKAwiIwoNRXhwb3J0UmVxdWVzdBISCgptaW5faGVpZ2h0GAEgASgEIkkKDkV4cG9ydFJlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchIMCgRkYXRhGAIgASgMMr8RCg1MZWRnZXJTZXJ2aWNlEkYKCUdldFN0YXR1cxIbLmhhcmJvci52MS5HZXRTdGF0dXNSZXF1ZXN0GhwuaGFyYm9yLnYxLkdldFN0YXR1c1Jlc3BvbnNlEkkKCkdldEdlbmVzaXMSHC5oYXJib3IudjEuR2V0R2VuZXNpc1JlcXVlc3QaHS5oYXJib3IudjEuR2V0R2VuZXNpc1Jlc3BvbnNlElUKDkdldEFwcGxpY2F0aW9uEiAuaGFyYm9yLnYxLkdldEFwcGxpY2F0aW9uUmVxdWVzdBohLmhhcmJvci52MS5HZXRBcHBsaWNhdGlvblJlc3BvbnNlEjcKBlN1Ym1pdBIYLmhhcmJvci52MS5TdWJtaXRSZXF1ZXN0GhMuaGFyYm9yLnYxLlByb2dyZXNzEjcKBVdhdGNoEhcuaGFyYm9yLnYxLldhdGNoUmVxdWVzdBoTLmhhcmJvci52MS5Qcm9ncmVzczABEjwKCFBpcGVsaW5lEhcuaGFyYm9yLnYxLldhdGNoUmVxdWVzdBoTLmhhcmJvci52MS5Qcm9ncmVzcygBMAESVQoOR2V0VHJhbnNhY3Rpb24SIC5oYXJib3IudjEuR2V0VHJhbnNhY3Rpb25SZXF1ZXN0GiEuaGFyYm9yLnYxLkdldFRyYW5zYWN0aW9uUmVzcG9uc2USQwoIU2ltdWxhdGUSGi5oYXJib3IudjEuU2ltdWxhdGVSZXF1ZXN0GhsuaGFyYm9yLnYxLlNpbXVsYXRlUmVzcG9uc2USTAoLR2V0U3RhbmRpbmcSHS5oYXJib3IudjEuR2V0U3RhbmRpbmdSZXF1ZXN0Gh4uaGFyYm9yLnYxLkdldFN0YW5kaW5nUmVzcG9uc2USRgoJR2V0SGVhZGVyEhsuaGFyYm9yLnYxLkdldEhlYWRlclJlcXVlc3QaHC5oYXJib3IudjEuR2V0SGVhZGVyUmVzcG9uc2USVAoNU3RyZWFtSGVhZGVycxIfLmhhcmJvci52MS5TdHJlYW1IZWFkZXJzUmVxdWVzdBogLmhhcmJvci52MS5TdHJlYW1IZWFkZXJzUmVzcG9uc2UwARJPCgxHZXRNaWxlc3RvbmUSHi5oYXJib3IudjEuR2V0TWlsZXN0b25lUmVxdWVzdBofLmhhcmJvci52MS5HZXRNaWxlc3RvbmVSZXNwb25zZRJPCgxHZXRBbmNlc3RvcnMSHi5oYXJib3IudjEuR2V0QW5jZXN0b3JzUmVxdWVzdBofLmhhcmJvci52MS5HZXRBbmNlc3RvcnNSZXNwb25zZRJGCglHZXRCbG9ja3MSGy5oYXJib3IudjEuR2V0QmxvY2tzUmVxdWVzdBocLmhhcmJvci52MS5HZXRCbG9ja3NSZXNwb25zZRJDCghHZXRCbG9jaxIaLmhhcmJvci52MS5HZXRCbG9ja1JlcXVlc3QaGy5oYXJib3IudjEuR2V0QmxvY2tSZXNwb25zZRJSCg1HZXRWYWxpZGF0b3JzEh8uaGFyYm9yLnYxLkdldFZhbGlkYXRvcnNSZXF1ZXN0GiAuaGFyYm9yLnYxLkdldFZhbGlkYXRvcnNSZXNwb25zZRJSCg1HZXRBdHRlbmRhbmNlEh8uaGFyYm9yLnYxLkdldEF0dGVuZGFuY2VSZXF1ZXN0GiAuaGFyYm9yLnYxLkdldEF0dGVuZGFuY2VSZXNwb25zZRI6CgVRdWVyeRIXLmhhcmJvci52MS5RdWVyeVJlcXVlc3QaGC5oYXJib3IudjEuUXVlcnlSZXNwb25zZRJRCgxTdHJlYW1FdmVudHMSHi5oYXJib3IudjEuU3RyZWFtRXZlbnRzUmVxdWVzdBofLmhhcmJvci52MS5TdHJlYW1FdmVudHNSZXNwb25zZTABEkkKCkdldEhpc3RvcnkSHC5oYXJib3IudjEuR2V0SGlzdG9yeVJlcXVlc3QaHS5oYXJib3IudjEuR2V0SGlzdG9yeVJlc3BvbnNlEj0KBkdldExvZxIYLmhhcmJvci52MS5HZXRMb2dSZXF1ZXN0GhkuaGFyYm9yLnYxLkdldExvZ1Jlc3BvbnNlEk8KDEdldFRyYW5zZmVycxIeLmhhcmJvci52MS5HZXRUcmFuc2ZlcnNSZXF1ZXN0Gh8uaGFyYm9yLnYxLkdldFRyYW5zZmVyc1Jlc3BvbnNlEkMKCEdldEluYm94EhouaGFyYm9yLnYxLkdldEluYm94UmVxdWVzdBobLmhhcmJvci52MS5HZXRJbmJveFJlc3BvbnNlEkAKB0RlbGl2ZXISGS5oYXJib3IudjEuRGVsaXZlclJlcXVlc3QaGi5oYXJib3IudjEuRGVsaXZlclJlc3BvbnNlEkMKCFdhaXRUdXJuEhouaGFyYm9yLnYxLldhaXRUdXJuUmVxdWVzdBobLmhhcmJvci52MS5XYWl0VHVyblJlc3BvbnNlElQKDVB1dEZpcnN0U3RhdGUSHy5oYXJib3IudjEuUHV0Rmlyc3RTdGF0ZVJlcXVlc3QaIC5oYXJib3IudjEuUHV0Rmlyc3RTdGF0ZVJlc3BvbnNlKAESVAoNR2V0Rmlyc3RTdGF0ZRIfLmhhcmJvci52MS5HZXRGaXJzdFN0YXRlUmVxdWVzdBogLmhhcmJvci52MS5HZXRGaXJzdFN0YXRlUmVzcG9uc2UwARJICglQdXRNb2R1bGUSGy5oYXJib3IudjEuUHV0TW9kdWxlUmVxdWVzdBocLmhhcmJvci52MS5QdXRNb2R1bGVSZXNwb25zZSgBEkgKCUdldE1vZHVsZRIbLmhhcmJvci52MS5HZXRNb2R1bGVSZXF1ZXN0GhwuaGFyYm9yLnYxLkdldE1vZHVsZVJlc3BvbnNlMAESPwoGRXhwb3J0EhguaGFyYm9yLnYxLkV4cG9ydFJlcXVlc3QaGS5oYXJib3IudjEuRXhwb3J0UmVzcG9uc2UwAUIVWhNoYXJib3IvYXBpL2hhcmJvcnYxYgZwcm90bzM", [file_harbor_v1_chain]);
 
 /**
  * @generated from message harbor.v1.GetStatusRequest
@@ -26,6 +26,13 @@ export type GetStatusRequest = Message<"harbor.v1.GetStatusRequest"> & {
    * @generated from field: uint32 consumer_id = 1;
    */
   consumerId: number;
+
+  /**
+   * Asks the provider for consumers.
+   *
+   * @generated from field: bool list_consumers = 2;
+   */
+  listConsumers: boolean;
 };
 
 /**
@@ -174,6 +181,13 @@ export type GetStatusResponse = Message<"harbor.v1.GetStatusResponse"> & {
    * @generated from field: optional uint64 read_height = 22;
    */
   readHeight?: bigint | undefined;
+
+  /**
+   * Those that are running or retiring, as of height.
+   *
+   * @generated from field: harbor.v1.ConsumerList consumers = 23;
+   */
+  consumers?: ConsumerList | undefined;
 };
 
 /**
@@ -182,6 +196,50 @@ export type GetStatusResponse = Message<"harbor.v1.GetStatusResponse"> & {
  */
 export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE__*/
   messageDesc(file_harbor_v1_ledger, 1);
+
+/**
+ * @generated from message harbor.v1.ConsumerList
+ */
+export type ConsumerList = Message<"harbor.v1.ConsumerList"> & {
+  /**
+   * @generated from field: repeated harbor.v1.ConsumerList.Entry entries = 1;
+   */
+  entries: ConsumerList_Entry[];
+};
+
+/**
+ * Describes the message harbor.v1.ConsumerList.
+ * Use `create(ConsumerListSchema)` to create a new message.
+ */
+export const ConsumerListSchema: GenMessage<ConsumerList> = /*@__PURE__*/
+  messageDesc(file_harbor_v1_ledger, 2);
+
+/**
+ * @generated from message harbor.v1.ConsumerList.Entry
+ */
+export type ConsumerList_Entry = Message<"harbor.v1.ConsumerList.Entry"> & {
+  /**
+   * @generated from field: uint32 ledger_id = 1;
+   */
+  ledgerId: number;
+
+  /**
+   * @generated from field: string name = 2;
+   */
+  name: string;
+
+  /**
+   * @generated from field: uint32 slot = 3;
+   */
+  slot: number;
+};
+
+/**
+ * Describes the message harbor.v1.ConsumerList.Entry.
+ * Use `create(ConsumerList_EntrySchema)` to create a new message.
+ */
+export const ConsumerList_EntrySchema: GenMessage<ConsumerList_Entry> = /*@__PURE__*/
+  messageDesc(file_harbor_v1_ledger, 2, 0);
 
 /**
  * @generated from message harbor.v1.NodeStatus
@@ -294,7 +352,7 @@ export type NodeStatus = Message<"harbor.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 2);
+  messageDesc(file_harbor_v1_ledger, 3);
 
 /**
  * A validator's signature that it has committed no block after some block, and never will.
@@ -320,7 +378,7 @@ export type Closing = Message<"harbor.v1.Closing"> & {
  * Use `create(ClosingSchema)` to create a new message.
  */
 export const ClosingSchema: GenMessage<Closing> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 3);
+  messageDesc(file_harbor_v1_ledger, 4);
 
 /**
  * @generated from message harbor.v1.GetApplicationRequest
@@ -333,7 +391,7 @@ export type GetApplicationRequest = Message<"harbor.v1.GetApplicationRequest"> &
  * Use `create(GetApplicationRequestSchema)` to create a new message.
  */
 export const GetApplicationRequestSchema: GenMessage<GetApplicationRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 4);
+  messageDesc(file_harbor_v1_ledger, 5);
 
 /**
  * @generated from message harbor.v1.GetApplicationResponse
@@ -359,7 +417,7 @@ export type GetApplicationResponse = Message<"harbor.v1.GetApplicationResponse">
  * Use `create(GetApplicationResponseSchema)` to create a new message.
  */
 export const GetApplicationResponseSchema: GenMessage<GetApplicationResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 5);
+  messageDesc(file_harbor_v1_ledger, 6);
 
 /**
  * A validator's signature of H("description", network id, ledger id, description_json).
@@ -383,7 +441,7 @@ export type Endorsement = Message<"harbor.v1.Endorsement"> & {
  * Use `create(EndorsementSchema)` to create a new message.
  */
 export const EndorsementSchema: GenMessage<Endorsement> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 6);
+  messageDesc(file_harbor_v1_ledger, 7);
 
 /**
  * @generated from message harbor.v1.GetGenesisRequest
@@ -396,7 +454,7 @@ export type GetGenesisRequest = Message<"harbor.v1.GetGenesisRequest"> & {
  * Use `create(GetGenesisRequestSchema)` to create a new message.
  */
 export const GetGenesisRequestSchema: GenMessage<GetGenesisRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 7);
+  messageDesc(file_harbor_v1_ledger, 8);
 
 /**
  * @generated from message harbor.v1.GetGenesisResponse
@@ -413,7 +471,7 @@ export type GetGenesisResponse = Message<"harbor.v1.GetGenesisResponse"> & {
  * Use `create(GetGenesisResponseSchema)` to create a new message.
  */
 export const GetGenesisResponseSchema: GenMessage<GetGenesisResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 8);
+  messageDesc(file_harbor_v1_ledger, 9);
 
 /**
  * @generated from message harbor.v1.SubmitRequest
@@ -446,7 +504,7 @@ export type SubmitRequest = Message<"harbor.v1.SubmitRequest"> & {
  * Use `create(SubmitRequestSchema)` to create a new message.
  */
 export const SubmitRequestSchema: GenMessage<SubmitRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 9);
+  messageDesc(file_harbor_v1_ledger, 10);
 
 /**
  * @generated from message harbor.v1.WatchRequest
@@ -496,7 +554,7 @@ export type WatchRequest = Message<"harbor.v1.WatchRequest"> & {
  * Use `create(WatchRequestSchema)` to create a new message.
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 10);
+  messageDesc(file_harbor_v1_ledger, 11);
 
 /**
  * News of transactions. Only receipts prove anything.
@@ -585,7 +643,7 @@ export type Progress = Message<"harbor.v1.Progress"> & {
  * Use `create(ProgressSchema)` to create a new message.
  */
 export const ProgressSchema: GenMessage<Progress> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 11);
+  messageDesc(file_harbor_v1_ledger, 12);
 
 /**
  * Why a node did not take a transaction.
@@ -633,7 +691,7 @@ export type Refusal = Message<"harbor.v1.Refusal"> & {
  * Use `create(RefusalSchema)` to create a new message.
  */
 export const RefusalSchema: GenMessage<Refusal> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 12);
+  messageDesc(file_harbor_v1_ledger, 13);
 
 /**
  * The receipts of one block, which share its header and certificate.
@@ -678,7 +736,7 @@ export type Receipts = Message<"harbor.v1.Receipts"> & {
  * Use `create(ReceiptsSchema)` to create a new message.
  */
 export const ReceiptsSchema: GenMessage<Receipts> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 13);
+  messageDesc(file_harbor_v1_ledger, 14);
 
 /**
  * @generated from message harbor.v1.GetTransactionRequest
@@ -702,7 +760,7 @@ export type GetTransactionRequest = Message<"harbor.v1.GetTransactionRequest"> &
  * Use `create(GetTransactionRequestSchema)` to create a new message.
  */
 export const GetTransactionRequestSchema: GenMessage<GetTransactionRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 14);
+  messageDesc(file_harbor_v1_ledger, 15);
 
 /**
  * @generated from message harbor.v1.GetTransactionResponse
@@ -738,7 +796,7 @@ export type GetTransactionResponse = Message<"harbor.v1.GetTransactionResponse">
  * Use `create(GetTransactionResponseSchema)` to create a new message.
  */
 export const GetTransactionResponseSchema: GenMessage<GetTransactionResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 15);
+  messageDesc(file_harbor_v1_ledger, 16);
 
 /**
  * A transaction, decoded.
@@ -815,7 +873,7 @@ export type Transaction = Message<"harbor.v1.Transaction"> & {
  * Use `create(TransactionSchema)` to create a new message.
  */
 export const TransactionSchema: GenMessage<Transaction> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 16);
+  messageDesc(file_harbor_v1_ledger, 17);
 
 /**
  * @generated from message harbor.v1.Operation
@@ -839,7 +897,7 @@ export type Operation = Message<"harbor.v1.Operation"> & {
  * Use `create(OperationSchema)` to create a new message.
  */
 export const OperationSchema: GenMessage<Operation> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 17);
+  messageDesc(file_harbor_v1_ledger, 18);
 
 /**
  * @generated from message harbor.v1.SimulateRequest
@@ -865,7 +923,7 @@ export type SimulateRequest = Message<"harbor.v1.SimulateRequest"> & {
  * Use `create(SimulateRequestSchema)` to create a new message.
  */
 export const SimulateRequestSchema: GenMessage<SimulateRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 18);
+  messageDesc(file_harbor_v1_ledger, 19);
 
 /**
  * @generated from message harbor.v1.SimulateResponse
@@ -917,7 +975,7 @@ export type SimulateResponse = Message<"harbor.v1.SimulateResponse"> & {
  * Use `create(SimulateResponseSchema)` to create a new message.
  */
 export const SimulateResponseSchema: GenMessage<SimulateResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 19);
+  messageDesc(file_harbor_v1_ledger, 20);
 
 /**
  * @generated from message harbor.v1.GetStandingRequest
@@ -943,7 +1001,7 @@ export type GetStandingRequest = Message<"harbor.v1.GetStandingRequest"> & {
  * Use `create(GetStandingRequestSchema)` to create a new message.
  */
 export const GetStandingRequestSchema: GenMessage<GetStandingRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 20);
+  messageDesc(file_harbor_v1_ledger, 21);
 
 /**
  * A proof that no block above this one was final when the nonce was drawn. docs/api.md says how to check it.
@@ -974,7 +1032,7 @@ export type GetStandingResponse = Message<"harbor.v1.GetStandingResponse"> & {
  * Use `create(GetStandingResponseSchema)` to create a new message.
  */
 export const GetStandingResponseSchema: GenMessage<GetStandingResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 21);
+  messageDesc(file_harbor_v1_ledger, 22);
 
 /**
  * Turns a hash x into SHA-256(before, x, after).
@@ -998,7 +1056,7 @@ export type Step = Message<"harbor.v1.Step"> & {
  * Use `create(StepSchema)` to create a new message.
  */
 export const StepSchema: GenMessage<Step> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 22);
+  messageDesc(file_harbor_v1_ledger, 23);
 
 /**
  * A validator's signed word of how far it had got when it saw a nonce.
@@ -1039,7 +1097,7 @@ export type Whereabouts = Message<"harbor.v1.Whereabouts"> & {
  * Use `create(WhereaboutsSchema)` to create a new message.
  */
 export const WhereaboutsSchema: GenMessage<Whereabouts> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 23);
+  messageDesc(file_harbor_v1_ledger, 24);
 
 /**
  * @generated from message harbor.v1.GetHeaderRequest
@@ -1072,7 +1130,7 @@ export type GetHeaderRequest = Message<"harbor.v1.GetHeaderRequest"> & {
  * Use `create(GetHeaderRequestSchema)` to create a new message.
  */
 export const GetHeaderRequestSchema: GenMessage<GetHeaderRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 24);
+  messageDesc(file_harbor_v1_ledger, 25);
 
 /**
  * @generated from message harbor.v1.GetHeaderResponse
@@ -1089,7 +1147,7 @@ export type GetHeaderResponse = Message<"harbor.v1.GetHeaderResponse"> & {
  * Use `create(GetHeaderResponseSchema)` to create a new message.
  */
 export const GetHeaderResponseSchema: GenMessage<GetHeaderResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 25);
+  messageDesc(file_harbor_v1_ledger, 26);
 
 /**
  * @generated from message harbor.v1.StreamHeadersRequest
@@ -1108,7 +1166,7 @@ export type StreamHeadersRequest = Message<"harbor.v1.StreamHeadersRequest"> & {
  * Use `create(StreamHeadersRequestSchema)` to create a new message.
  */
 export const StreamHeadersRequestSchema: GenMessage<StreamHeadersRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 26);
+  messageDesc(file_harbor_v1_ledger, 27);
 
 /**
  * @generated from message harbor.v1.StreamHeadersResponse
@@ -1125,7 +1183,7 @@ export type StreamHeadersResponse = Message<"harbor.v1.StreamHeadersResponse"> &
  * Use `create(StreamHeadersResponseSchema)` to create a new message.
  */
 export const StreamHeadersResponseSchema: GenMessage<StreamHeadersResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 27);
+  messageDesc(file_harbor_v1_ledger, 28);
 
 /**
  * @generated from message harbor.v1.GetMilestoneRequest
@@ -1142,7 +1200,7 @@ export type GetMilestoneRequest = Message<"harbor.v1.GetMilestoneRequest"> & {
  * Use `create(GetMilestoneRequestSchema)` to create a new message.
  */
 export const GetMilestoneRequestSchema: GenMessage<GetMilestoneRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 28);
+  messageDesc(file_harbor_v1_ledger, 29);
 
 /**
  * A milestone is the hash of an old header, which the state keeps. GetAncestors leads from there,
@@ -1169,7 +1227,7 @@ export type GetMilestoneResponse = Message<"harbor.v1.GetMilestoneResponse"> & {
  * Use `create(GetMilestoneResponseSchema)` to create a new message.
  */
 export const GetMilestoneResponseSchema: GenMessage<GetMilestoneResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 29);
+  messageDesc(file_harbor_v1_ledger, 30);
 
 /**
  * @generated from message harbor.v1.GetAncestorsRequest
@@ -1193,7 +1251,7 @@ export type GetAncestorsRequest = Message<"harbor.v1.GetAncestorsRequest"> & {
  * Use `create(GetAncestorsRequestSchema)` to create a new message.
  */
 export const GetAncestorsRequestSchema: GenMessage<GetAncestorsRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 30);
+  messageDesc(file_harbor_v1_ledger, 31);
 
 /**
  * @generated from message harbor.v1.GetAncestorsResponse
@@ -1212,7 +1270,7 @@ export type GetAncestorsResponse = Message<"harbor.v1.GetAncestorsResponse"> & {
  * Use `create(GetAncestorsResponseSchema)` to create a new message.
  */
 export const GetAncestorsResponseSchema: GenMessage<GetAncestorsResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 31);
+  messageDesc(file_harbor_v1_ledger, 32);
 
 /**
  * @generated from message harbor.v1.GetBlocksRequest
@@ -1262,7 +1320,7 @@ export type GetBlocksRequest = Message<"harbor.v1.GetBlocksRequest"> & {
  * Use `create(GetBlocksRequestSchema)` to create a new message.
  */
 export const GetBlocksRequestSchema: GenMessage<GetBlocksRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 32);
+  messageDesc(file_harbor_v1_ledger, 33);
 
 /**
  * @generated from message harbor.v1.GetBlocksResponse
@@ -1286,7 +1344,7 @@ export type GetBlocksResponse = Message<"harbor.v1.GetBlocksResponse"> & {
  * Use `create(GetBlocksResponseSchema)` to create a new message.
  */
 export const GetBlocksResponseSchema: GenMessage<GetBlocksResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 33);
+  messageDesc(file_harbor_v1_ledger, 34);
 
 /**
  * @generated from message harbor.v1.EncodedBlock
@@ -1324,7 +1382,7 @@ export type EncodedBlock = Message<"harbor.v1.EncodedBlock"> & {
  * Use `create(EncodedBlockSchema)` to create a new message.
  */
 export const EncodedBlockSchema: GenMessage<EncodedBlock> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 34);
+  messageDesc(file_harbor_v1_ledger, 35);
 
 /**
  * @generated from message harbor.v1.GetBlockRequest
@@ -1355,7 +1413,7 @@ export type GetBlockRequest = Message<"harbor.v1.GetBlockRequest"> & {
  * Use `create(GetBlockRequestSchema)` to create a new message.
  */
 export const GetBlockRequestSchema: GenMessage<GetBlockRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 35);
+  messageDesc(file_harbor_v1_ledger, 36);
 
 /**
  * @generated from message harbor.v1.GetBlockResponse
@@ -1405,7 +1463,7 @@ export type GetBlockResponse = Message<"harbor.v1.GetBlockResponse"> & {
  * Use `create(GetBlockResponseSchema)` to create a new message.
  */
 export const GetBlockResponseSchema: GenMessage<GetBlockResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 36);
+  messageDesc(file_harbor_v1_ledger, 37);
 
 /**
  * @generated from message harbor.v1.GetValidatorsRequest
@@ -1424,7 +1482,7 @@ export type GetValidatorsRequest = Message<"harbor.v1.GetValidatorsRequest"> & {
  * Use `create(GetValidatorsRequestSchema)` to create a new message.
  */
 export const GetValidatorsRequestSchema: GenMessage<GetValidatorsRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 37);
+  messageDesc(file_harbor_v1_ledger, 38);
 
 /**
  * @generated from message harbor.v1.GetValidatorsResponse
@@ -1448,7 +1506,7 @@ export type GetValidatorsResponse = Message<"harbor.v1.GetValidatorsResponse"> &
  * Use `create(GetValidatorsResponseSchema)` to create a new message.
  */
 export const GetValidatorsResponseSchema: GenMessage<GetValidatorsResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 38);
+  messageDesc(file_harbor_v1_ledger, 39);
 
 /**
  * @generated from message harbor.v1.GetAttendanceRequest
@@ -1467,7 +1525,7 @@ export type GetAttendanceRequest = Message<"harbor.v1.GetAttendanceRequest"> & {
  * Use `create(GetAttendanceRequestSchema)` to create a new message.
  */
 export const GetAttendanceRequestSchema: GenMessage<GetAttendanceRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 39);
+  messageDesc(file_harbor_v1_ledger, 40);
 
 /**
  * @generated from message harbor.v1.GetAttendanceResponse
@@ -1496,7 +1554,7 @@ export type GetAttendanceResponse = Message<"harbor.v1.GetAttendanceResponse"> &
  * Use `create(GetAttendanceResponseSchema)` to create a new message.
  */
 export const GetAttendanceResponseSchema: GenMessage<GetAttendanceResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 40);
+  messageDesc(file_harbor_v1_ledger, 41);
 
 /**
  * @generated from message harbor.v1.Attendance
@@ -1532,7 +1590,7 @@ export type Attendance = Message<"harbor.v1.Attendance"> & {
  * Use `create(AttendanceSchema)` to create a new message.
  */
 export const AttendanceSchema: GenMessage<Attendance> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 41);
+  messageDesc(file_harbor_v1_ledger, 42);
 
 /**
  * @generated from message harbor.v1.QueryRequest
@@ -1590,7 +1648,7 @@ export type QueryRequest = Message<"harbor.v1.QueryRequest"> & {
  * Use `create(QueryRequestSchema)` to create a new message.
  */
 export const QueryRequestSchema: GenMessage<QueryRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 42);
+  messageDesc(file_harbor_v1_ledger, 43);
 
 /**
  * @generated from message harbor.v1.QueryResponse
@@ -1659,7 +1717,7 @@ export type QueryResponse = Message<"harbor.v1.QueryResponse"> & {
  * Use `create(QueryResponseSchema)` to create a new message.
  */
 export const QueryResponseSchema: GenMessage<QueryResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 43);
+  messageDesc(file_harbor_v1_ledger, 44);
 
 /**
  * A place in the stream of events: after every earlier block, and after the first `index` events
@@ -1699,7 +1757,7 @@ export type Cursor = Message<"harbor.v1.Cursor"> & {
  * Use `create(CursorSchema)` to create a new message.
  */
 export const CursorSchema: GenMessage<Cursor> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 44);
+  messageDesc(file_harbor_v1_ledger, 45);
 
 /**
  * @generated from message harbor.v1.StreamEventsRequest
@@ -1730,7 +1788,7 @@ export type StreamEventsRequest = Message<"harbor.v1.StreamEventsRequest"> & {
  * Use `create(StreamEventsRequestSchema)` to create a new message.
  */
 export const StreamEventsRequestSchema: GenMessage<StreamEventsRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 45);
+  messageDesc(file_harbor_v1_ledger, 46);
 
 /**
  * @generated from message harbor.v1.StreamEventsResponse
@@ -1754,7 +1812,7 @@ export type StreamEventsResponse = Message<"harbor.v1.StreamEventsResponse"> & {
  * Use `create(StreamEventsResponseSchema)` to create a new message.
  */
 export const StreamEventsResponseSchema: GenMessage<StreamEventsResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 46);
+  messageDesc(file_harbor_v1_ledger, 47);
 
 /**
  * @generated from message harbor.v1.PlacedEvent
@@ -1797,7 +1855,7 @@ export type PlacedEvent = Message<"harbor.v1.PlacedEvent"> & {
  * Use `create(PlacedEventSchema)` to create a new message.
  */
 export const PlacedEventSchema: GenMessage<PlacedEvent> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 47);
+  messageDesc(file_harbor_v1_ledger, 48);
 
 /**
  * @generated from message harbor.v1.GetHistoryRequest
@@ -1826,7 +1884,7 @@ export type GetHistoryRequest = Message<"harbor.v1.GetHistoryRequest"> & {
  * Use `create(GetHistoryRequestSchema)` to create a new message.
  */
 export const GetHistoryRequestSchema: GenMessage<GetHistoryRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 48);
+  messageDesc(file_harbor_v1_ledger, 49);
 
 /**
  * @generated from message harbor.v1.GetHistoryResponse
@@ -1863,7 +1921,7 @@ export type GetHistoryResponse = Message<"harbor.v1.GetHistoryResponse"> & {
  * Use `create(GetHistoryResponseSchema)` to create a new message.
  */
 export const GetHistoryResponseSchema: GenMessage<GetHistoryResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 49);
+  messageDesc(file_harbor_v1_ledger, 50);
 
 /**
  * @generated from message harbor.v1.HistoryBlock
@@ -1889,7 +1947,7 @@ export type HistoryBlock = Message<"harbor.v1.HistoryBlock"> & {
  * Use `create(HistoryBlockSchema)` to create a new message.
  */
 export const HistoryBlockSchema: GenMessage<HistoryBlock> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 50);
+  messageDesc(file_harbor_v1_ledger, 51);
 
 /**
  * @generated from message harbor.v1.GetLogRequest
@@ -1915,7 +1973,7 @@ export type GetLogRequest = Message<"harbor.v1.GetLogRequest"> & {
  * Use `create(GetLogRequestSchema)` to create a new message.
  */
 export const GetLogRequestSchema: GenMessage<GetLogRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 51);
+  messageDesc(file_harbor_v1_ledger, 52);
 
 /**
  * @generated from message harbor.v1.GetLogResponse
@@ -1953,7 +2011,7 @@ export type GetLogResponse = Message<"harbor.v1.GetLogResponse"> & {
  * Use `create(GetLogResponseSchema)` to create a new message.
  */
 export const GetLogResponseSchema: GenMessage<GetLogResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 52);
+  messageDesc(file_harbor_v1_ledger, 53);
 
 /**
  * @generated from message harbor.v1.GetTransfersRequest
@@ -1984,7 +2042,7 @@ export type GetTransfersRequest = Message<"harbor.v1.GetTransfersRequest"> & {
  * Use `create(GetTransfersRequestSchema)` to create a new message.
  */
 export const GetTransfersRequestSchema: GenMessage<GetTransfersRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 53);
+  messageDesc(file_harbor_v1_ledger, 54);
 
 /**
  * @generated from message harbor.v1.GetTransfersResponse
@@ -2021,7 +2079,7 @@ export type GetTransfersResponse = Message<"harbor.v1.GetTransfersResponse"> & {
  * Use `create(GetTransfersResponseSchema)` to create a new message.
  */
 export const GetTransfersResponseSchema: GenMessage<GetTransfersResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 54);
+  messageDesc(file_harbor_v1_ledger, 55);
 
 /**
  * @generated from message harbor.v1.GetInboxRequest
@@ -2045,7 +2103,7 @@ export type GetInboxRequest = Message<"harbor.v1.GetInboxRequest"> & {
  * Use `create(GetInboxRequestSchema)` to create a new message.
  */
 export const GetInboxRequestSchema: GenMessage<GetInboxRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 55);
+  messageDesc(file_harbor_v1_ledger, 56);
 
 /**
  * @generated from message harbor.v1.GetInboxResponse
@@ -2137,7 +2195,7 @@ export type GetInboxResponse = Message<"harbor.v1.GetInboxResponse"> & {
  * Use `create(GetInboxResponseSchema)` to create a new message.
  */
 export const GetInboxResponseSchema: GenMessage<GetInboxResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 56);
+  messageDesc(file_harbor_v1_ledger, 57);
 
 /**
  * @generated from message harbor.v1.DeliverRequest
@@ -2156,7 +2214,7 @@ export type DeliverRequest = Message<"harbor.v1.DeliverRequest"> & {
  * Use `create(DeliverRequestSchema)` to create a new message.
  */
 export const DeliverRequestSchema: GenMessage<DeliverRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 57);
+  messageDesc(file_harbor_v1_ledger, 58);
 
 /**
  * @generated from message harbor.v1.DeliverResponse
@@ -2175,7 +2233,7 @@ export type DeliverResponse = Message<"harbor.v1.DeliverResponse"> & {
  * Use `create(DeliverResponseSchema)` to create a new message.
  */
 export const DeliverResponseSchema: GenMessage<DeliverResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 58);
+  messageDesc(file_harbor_v1_ledger, 59);
 
 /**
  * The call returns once the node wants packets for a block above served_height, or its evidence
@@ -2207,7 +2265,7 @@ export type WaitTurnRequest = Message<"harbor.v1.WaitTurnRequest"> & {
  * Use `create(WaitTurnRequestSchema)` to create a new message.
  */
 export const WaitTurnRequestSchema: GenMessage<WaitTurnRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 59);
+  messageDesc(file_harbor_v1_ledger, 60);
 
 /**
  * @generated from message harbor.v1.WaitTurnResponse
@@ -2252,7 +2310,7 @@ export type WaitTurnResponse = Message<"harbor.v1.WaitTurnResponse"> & {
  * Use `create(WaitTurnResponseSchema)` to create a new message.
  */
 export const WaitTurnResponseSchema: GenMessage<WaitTurnResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 60);
+  messageDesc(file_harbor_v1_ledger, 61);
 
 /**
  * @generated from message harbor.v1.PutFirstStateRequest
@@ -2278,7 +2336,7 @@ export type PutFirstStateRequest = Message<"harbor.v1.PutFirstStateRequest"> & {
  * Use `create(PutFirstStateRequestSchema)` to create a new message.
  */
 export const PutFirstStateRequestSchema: GenMessage<PutFirstStateRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 61);
+  messageDesc(file_harbor_v1_ledger, 62);
 
 /**
  * @generated from message harbor.v1.PutFirstStateResponse
@@ -2291,7 +2349,7 @@ export type PutFirstStateResponse = Message<"harbor.v1.PutFirstStateResponse"> &
  * Use `create(PutFirstStateResponseSchema)` to create a new message.
  */
 export const PutFirstStateResponseSchema: GenMessage<PutFirstStateResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 62);
+  messageDesc(file_harbor_v1_ledger, 63);
 
 /**
  * @generated from message harbor.v1.GetFirstStateRequest
@@ -2308,7 +2366,7 @@ export type GetFirstStateRequest = Message<"harbor.v1.GetFirstStateRequest"> & {
  * Use `create(GetFirstStateRequestSchema)` to create a new message.
  */
 export const GetFirstStateRequestSchema: GenMessage<GetFirstStateRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 63);
+  messageDesc(file_harbor_v1_ledger, 64);
 
 /**
  * @generated from message harbor.v1.GetFirstStateResponse
@@ -2327,7 +2385,7 @@ export type GetFirstStateResponse = Message<"harbor.v1.GetFirstStateResponse"> &
  * Use `create(GetFirstStateResponseSchema)` to create a new message.
  */
 export const GetFirstStateResponseSchema: GenMessage<GetFirstStateResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 64);
+  messageDesc(file_harbor_v1_ledger, 65);
 
 /**
  * @generated from message harbor.v1.PutModuleRequest
@@ -2353,7 +2411,7 @@ export type PutModuleRequest = Message<"harbor.v1.PutModuleRequest"> & {
  * Use `create(PutModuleRequestSchema)` to create a new message.
  */
 export const PutModuleRequestSchema: GenMessage<PutModuleRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 65);
+  messageDesc(file_harbor_v1_ledger, 66);
 
 /**
  * @generated from message harbor.v1.PutModuleResponse
@@ -2366,7 +2424,7 @@ export type PutModuleResponse = Message<"harbor.v1.PutModuleResponse"> & {
  * Use `create(PutModuleResponseSchema)` to create a new message.
  */
 export const PutModuleResponseSchema: GenMessage<PutModuleResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 66);
+  messageDesc(file_harbor_v1_ledger, 67);
 
 /**
  * @generated from message harbor.v1.GetModuleRequest
@@ -2383,7 +2441,7 @@ export type GetModuleRequest = Message<"harbor.v1.GetModuleRequest"> & {
  * Use `create(GetModuleRequestSchema)` to create a new message.
  */
 export const GetModuleRequestSchema: GenMessage<GetModuleRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 67);
+  messageDesc(file_harbor_v1_ledger, 68);
 
 /**
  * @generated from message harbor.v1.GetModuleResponse
@@ -2402,7 +2460,7 @@ export type GetModuleResponse = Message<"harbor.v1.GetModuleResponse"> & {
  * Use `create(GetModuleResponseSchema)` to create a new message.
  */
 export const GetModuleResponseSchema: GenMessage<GetModuleResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 68);
+  messageDesc(file_harbor_v1_ledger, 69);
 
 /**
  * A node answers with the state after the last block that it holds, whether or not it is current.
@@ -2423,7 +2481,7 @@ export type ExportRequest = Message<"harbor.v1.ExportRequest"> & {
  * Use `create(ExportRequestSchema)` to create a new message.
  */
 export const ExportRequestSchema: GenMessage<ExportRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 69);
+  messageDesc(file_harbor_v1_ledger, 70);
 
 /**
  * @generated from message harbor.v1.ExportResponse
@@ -2449,7 +2507,7 @@ export type ExportResponse = Message<"harbor.v1.ExportResponse"> & {
  * Use `create(ExportResponseSchema)` to create a new message.
  */
 export const ExportResponseSchema: GenMessage<ExportResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 70);
+  messageDesc(file_harbor_v1_ledger, 71);
 
 /**
  * Every node of every ledger serves this. None of it is administrative.
