@@ -110,7 +110,10 @@ func (r *Run) Confirm(c *Context, count uint64) {
 // SkipTransfers raises the port's counts to those that the provider has read in blocks that were given up.
 func (r *Run) SkipTransfers(c *Context, sent, received uint64) {
 	r.Confirm(c, sent)
-	c.changePort(func(_ *Context, port *Port) {
+	c.changePort(func(bank *Context, port *Port) {
+		if sent > port.Sent && c.retains() {
+			skipped.Set(bank, sent, port.Sent)
+		}
 		port.Sent, port.Confirmed, port.Received = max(port.Sent, sent), max(port.Confirmed, sent), max(port.Received, received)
 	})
 }
@@ -123,7 +126,11 @@ const ArrivalWork = 1_000
 // One that has come back stays all the same.
 func (r *Run) Receive(c *Context, t chain.Transfer, react func(growth int64) error) (sentBack bool) {
 	c.changePort(func(_ *Context, port *Port) { port.Received++ })
-	return !c.hasHad(&t) && r.take(c, t, react)
+	if c.hasHad(&t) {
+		c.noteRepeat(&t)
+		return false
+	}
+	return r.take(c, t, react)
 }
 
 func (r *Run) take(c *Context, t chain.Transfer, react func(growth int64) error) (sentBack bool) {
@@ -134,7 +141,8 @@ func (r *Run) take(c *Context, t chain.Transfer, react func(growth int64) error)
 	}
 	if t.Refusal != "" {
 		c.recordRefund(&t)
-		// The provider's books rule a failure out, and the application has no say.
+		c.coverReturn(&t)
+		// The application has no say.
 		if c.credit(&t, t.From, chain.EventReturned) == nil && t.Memo != "" && c.Rules >= chain.FairRules {
 			c.emit(chain.Event{Kind: chain.EventMemo, From: t.From, To: t.To, Subject: t.Memo})
 		}

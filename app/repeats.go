@@ -22,6 +22,10 @@ const (
 // fingerprints tell a repeat from a new transfer with the same number, which comes if the origin has given up a block too.
 var fingerprints = NewMap[TransferID, fingerprintRow]("had")
 
+// highestFrom is what newestFrom was before it fell. A block's replacement may pass on a transfer that the lost one had
+// returned, and after it the repeats of later ones.
+var highestFrom = NewMap[chain.Asset, uint64]("highest")
+
 type fingerprintRow [fingerprintsPerEntry]uint32
 
 // fingerprintOf is never 0, which marks a free place.
@@ -37,12 +41,29 @@ func (c *Context) mayRepeat(t *chain.Transfer) bool {
 
 func (c *Context) noteHad(t *chain.Transfer) {
 	bank := c.bank()
-	if newestFrom.Set(bank, t.Origin, t.Number); c.mayRepeat(t) {
+	if c.mayRepeat(t) {
+		if highest := highestHad(bank, t.Origin); t.Number < highest {
+			highestFrom.Set(bank, t.Origin, highest)
+		}
 		row, place, fingerprint := fingerprintOf(t)
 		had, _ := fingerprints.Get(bank, row)
 		had[place] = fingerprint
 		fingerprints.Set(bank, row, had)
 	}
+	newestFrom.Set(bank, t.Origin, t.Number)
+}
+
+// noteRepeat lets a repeat read as delivered again, if newestFrom has fallen below it.
+func (c *Context) noteRepeat(t *chain.Transfer) {
+	if newest, _ := newestFrom.Get(c.bank(), t.Origin); t.Refusal == "" && t.Number > newest {
+		newestFrom.Set(c.bank(), t.Origin, t.Number)
+	}
+}
+
+func highestHad(bank *Context, origin chain.Asset) uint64 {
+	newest, _ := newestFrom.Get(bank, origin)
+	highest, _ := highestFrom.Get(bank, origin)
+	return max(newest, highest)
 }
 
 func (c *Context) hasHad(t *chain.Transfer) bool {
@@ -53,8 +74,7 @@ func (c *Context) hasHad(t *chain.Transfer) bool {
 	if t.Refusal != "" {
 		return refusals.Has(bank, TransferID{t.Origin, t.Number})
 	}
-	newest, _ := newestFrom.Get(bank, t.Origin)
-	if t.Number > newest {
+	if t.Number > highestHad(bank, t.Origin) {
 		return false
 	}
 	row, place, fingerprint := fingerprintOf(t)
