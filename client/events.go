@@ -38,6 +38,8 @@ type EventPage struct {
 	Cursor Cursor
 	// Time is that of the page's block. It is zero on the page that only leads to a successor.
 	Time chain.Time
+
+	block, parent chain.Hash
 }
 
 // An EventFilter chooses events.
@@ -114,6 +116,7 @@ func (l *Ledger) pagesOf(ctx context.Context, blocks []*Block, filter *EventFilt
 	pages := make([]EventPage, len(blocks))
 	for i, block := range blocks {
 		pages[i].Cursor, pages[i].Time = cursorOn(l.domain.Ledger, block.Header.Height+1, 0), block.Header.Time
+		pages[i].block, pages[i].parent = block.Header.Hash(), block.Header.Parent
 		if pages[i].Events, err = l.complete(ctx, block, matches[i]); err != nil {
 			return nil, err
 		}

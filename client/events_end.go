@@ -120,7 +120,7 @@ func (r *eventReader) take(fate standing.Fate, unknown error) error {
 	return nil
 }
 
-// ErrCursorUndone means that a cursor is past the last block that counts.
+// ErrCursorUndone means that a cursor is past the last block that counts, or past one that has been replaced.
 var ErrCursorUndone = errors.New("what followed was undone")
 
 // endAt takes the last block that counts.

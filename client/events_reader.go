@@ -74,6 +74,8 @@ type stay struct {
 	// last is a block that is known to be final. With isEnd, the reader needs none after it.
 	last  uint64
 	isEnd bool
+	// previous is the last page that was given, without its events.
+	previous EventPage
 	// hasSought means that the reader has passed over the blocks before its period.
 	hasSought bool
 	// isPlaced means that the ledger is known to have reached a follower's first cursor.
@@ -212,6 +214,9 @@ func (r *eventReader) next(ctx context.Context) (_ []EventPage, more bool, _ err
 	if last, hasEnded := r.fate.Last(); hasEnded {
 		pages = slices.DeleteFunc(pages, func(page EventPage) bool { return page.Cursor.isPast(last) })
 	}
+	if err := r.checkChain(pages); err != nil {
+		return nil, false, err
+	}
 	if over := slices.IndexFunc(pages, func(page EventPage) bool { return r.filter.isOverAt(page.Time) }); over >= 0 {
 		return pages[:over], false, r.checkStillNamed(ctx)
 	}
@@ -219,6 +224,20 @@ func (r *eventReader) next(ctx context.Context) (_ []EventPage, more bool, _ err
 		r.filter.After = pages[len(pages)-1].Cursor
 	}
 	return pages, true, nil
+}
+
+// checkChain fails if operators have replaced the block that was read last. A cursor alone would not show that.
+func (r *eventReader) checkChain(pages []EventPage) error {
+	if len(pages) == 0 {
+		return nil
+	}
+	if next := r.previous.Cursor.Height; pages[0].Cursor.Height == next+1 && pages[0].parent != r.previous.block {
+		return fmt.Errorf("block %d of %v was replaced after it was read, so %w; settle that, and go on from %v, or from the first block that was given up",
+			next-1, r.ledger, ErrCursorUndone, cursorOn(r.ledger.domain.Ledger, next-1, 0))
+	}
+	last := &pages[len(pages)-1]
+	r.previous = EventPage{Cursor: last.Cursor, block: last.block}
+	return nil
 }
 
 // leave goes on to the ledger's successor, or ends the pages.

@@ -151,6 +151,10 @@ func (d *Door) closed(head *ledger.Head) *Refusal {
 		return refuse(RefusedCatchingUp, "this node is at block %d and has not caught up; try another, or again shortly", head.Height)
 	case head.Retiring && now > head.RetireAt:
 		return refuse(RefusedHalted, "%s is halted for good: it was retired at %v", d.genesis.Name, head.RetireAt)
+	case head.LeaseEnd == d.genesis.Time:
+		// A successor with a backlog has no lease past its launch.
+		return refuse(RefusedHalted, "%s is halted until it has taken what the provider had queued for its predecessor; "+
+			"it resumes when a relay has brought that, unless the provider has retired it", d.genesis.Name)
 	case now > head.LeaseEnd:
 		return refuse(RefusedHalted, "%s is halted: its lease ran out at %v with no update from the provider; "+
 			"it resumes when a relay brings one, unless the provider has retired it; "+

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"harbor/app"
@@ -168,14 +169,8 @@ func (r outlayReader) readKept(ctx context.Context, path string, start stretch) 
 		known = stretch{append(known.Outlays, next.Outlays...), next.Ledger, next.Before, next.Time}
 	}
 	keep := func(s stretch) error { return journal.Append(codec.Encode(&s)) }
-	isVoid, err := r.endsInVoid(ctx, known)
-	if err != nil {
-		return stretch{}, err
-	}
-	if !isVoid {
-		if whole, err := r.readOn(ctx, known, keep); !errors.Is(err, client.ErrCursorUndone) {
-			return whole, err
-		}
+	if whole, err := r.readOn(ctx, known, keep); !errors.Is(err, client.ErrCursorUndone) {
+		return whole, err
 	}
 	if err := journal.Reset(); err != nil {
 		return stretch{}, err
@@ -183,16 +178,19 @@ func (r outlayReader) readKept(ctx context.Context, path string, start stretch) 
 	return r.readOn(ctx, start, keep)
 }
 
-// endsInVoid reports whether a stretch's last block has been abandoned. Its replacement has another time.
-func (r outlayReader) endsInVoid(ctx context.Context, s stretch) (bool, error) {
+// checkStands fails unless a stretch's last block is proven not to have been abandoned. Its replacement would have another time.
+func (r outlayReader) checkStands(ctx context.Context, s stretch) error {
 	if s.Ledger != r.ledger.Domain().Ledger || s.Before <= 1 {
-		return false, nil
+		return nil
 	}
 	last, err := r.ledger.Header(ctx, s.Before-1)
 	if err != nil {
-		return false, fmt.Errorf("no node shows whether block %d, at which the last search ended, still stands: %w", s.Before-1, err)
+		return fmt.Errorf("no node shows whether block %d, at which the last search ended, still stands: %w", s.Before-1, err)
 	}
-	return last.Header.Time != s.Time, nil
+	if last.Header.Time != s.Time {
+		return fmt.Errorf("block %d was replaced after it was read, so %w; run this again", s.Before-1, client.ErrCursorUndone)
+	}
+	return nil
 }
 
 // readOn returns the outlays that are known, and all that were saved after them and before the call.
@@ -204,7 +202,12 @@ func (r outlayReader) readOn(ctx context.Context, known stretch, keep func(stret
 		kept, keptAt = len(known.Outlays), time.Now()
 		return keep(rest)
 	}
+	// This comes after the first page, since Events notices a replacement only from there on.
+	checkStart := sync.OnceValue(func() error { return r.checkStands(ctx, known) })
 	for page, err := range r.ledger.Events(ctx, r.filter) {
+		if err == nil {
+			err = checkStart()
+		}
 		if err != nil {
 			return stretch{}, err
 		}
@@ -216,6 +219,9 @@ func (r outlayReader) readOn(ctx context.Context, known stretch, keep func(stret
 			}
 			r.progress(page.Time)
 		}
+	}
+	if err := checkStart(); err != nil {
+		return stretch{}, err
 	}
 	return known, keepRest()
 }

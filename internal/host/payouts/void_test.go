@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"harbor/api"
+	"harbor/api/harborv1"
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/client"
@@ -57,6 +59,39 @@ func TestAKeptSearchCountsOnlyWhileItsLastBlockStands(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, found.Outlays, counted)
 	}
+}
+
+func TestAKeptSearchIsNotExtendedUnlessItsLastBlockIsShownToStand(t *testing.T) {
+	n, _ := quillInAWindow(t)
+	node := n.Serve("quill")
+	b, _ := searchedBatch(t, toBob(n.Checkpoint().Network, 1), clientOf(t, n, map[string]*servertest.Port{"quill": node}).Open("quill", 1, 1))
+	void, path := b.searched.stretch, t.TempDir()
+	void.Outlays, void.Time = []outlay{{Purpose: b.purposeOf(b.Payments[0])}}, void.Time-1
+	dir, err := disk.OpenDir(path)
+	require.NoError(t, err)
+	journal, _, err := disk.OpenJournal(dir, journalFile)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(journal.Append(codec.Encode(&void)), journal.Close(), dir.Close()))
+	n.Edit(func(n *ledgertest.Network) { n.Step() })
+	node.Lie(func(answer proto.Message) {
+		if header, is := answer.(*harborv1.GetHeaderResponse); is {
+			header.Reset()
+		}
+	})
+	_, _ = b.searched.reader.readKept(t.Context(), path, stretch{Ledger: 1})
+	reader := b.searched.reader
+	reader.ledger = clientOf(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
+	found, err := reader.readKept(t.Context(), path, stretch{Ledger: 1})
+	require.NoError(t, err)
+	require.Empty(t, found.Outlays)
+}
+
+func TestARunDoesNotSearchOnFromABlockThatWasReplaced(t *testing.T) {
+	n, quill := quillInAWindow(t)
+	b, _ := searchedBatch(t, toBob(n.Checkpoint().Network, 1), quill)
+	b.searched.Time--
+	n.Edit(func(n *ledgertest.Network) { n.Step() })
+	require.ErrorIs(t, b.searchOn(t.Context()), client.ErrCursorUndone)
 }
 
 func TestARowIsNotPaidByAReplacedBlockThatHasBeenPruned(t *testing.T) {

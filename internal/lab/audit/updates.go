@@ -52,7 +52,7 @@ func (u *updates) apply(packet *chain.Packet, b *block) error {
 	case err != nil:
 		return err
 	case packet.Header.Hash() != to.hash:
-		return errors.New("its header is not the provider's final one")
+		return errors.New("its header is not the provider's final one, as after a fork, or after operators have given up that block by force")
 	case packet.Header.Height < u.read || packet.Header.Height == u.read && !mayRepeat:
 		return fmt.Errorf("it comes after that of block %d", u.read)
 	}

@@ -2,6 +2,7 @@
 
 import { Code, ConnectError } from "@connectrpc/connect";
 import { formatAddress, parseAddress } from "../chain/address.js";
+import { type Header, hashHeader } from "../chain/header.js";
 import { Moment } from "../chain/time.js";
 import { UnreachableError } from "../errors.js";
 import type { Standing } from "../light/standing.js";
@@ -102,6 +103,7 @@ export class EventReader {
     let [cursor, unread]: [Cursor, Block[]] = [start, []];
     // Where the reader stops is proven once. It reads on while that proof is on its way.
     let goal: Standing | undefined;
+    let previous: Header | undefined;
     const proving = (follow ? Promise.resolve(undefined) : ledger.prover.standing(signal)).then((standing) => {
       goal = standing;
     });
@@ -119,6 +121,8 @@ export class EventReader {
         if (!follow) break;
         await this.#rest();
       } else if (block) {
+        if (previous && block.header.parent !== hashHeader(previous)) refuseReplaced(previous);
+        previous = block.header;
         const { passed } = cursor;
         const events = await this.#endure(() => placer.place(block, passed, unread, signal));
         cursor = { height: cursor.height + 1, passed: 0 };
@@ -220,6 +224,13 @@ export class EventReader {
 /** Reports whether a page is well under a node's limit of 2 MiB, most of which may go to certificates. */
 function hasRoom(page: readonly Block[]): boolean {
   return page.flatMap(({ results }) => results).reduce((bytes, { length }) => bytes + length, 0) < 512 * 1024;
+}
+
+/** Ends a reader whose last block operators have replaced. A cursor alone would not show that. */
+function refuseReplaced({ height, ledger_id: id }: Header): never {
+  throw new RangeError(
+    `block ${height} of ledger ${id} was replaced after it was read, so what followed was undone; settle that, and go on from ${cursorAt(id, height)}, or from the first block that was given up`,
+  );
 }
 
 function refuseCursor({ name, history }: Entry): never {

@@ -1,0 +1,32 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { type Header, hashHeader } from "../src/chain/header.js";
+import { EventReader } from "../src/ledger/events.js";
+import type { Catalog, Entry } from "../src/standing/catalog.js";
+
+const zero = "00".repeat(32);
+
+function headerAfter(parent: Header | undefined, leader: string): Header {
+  const hashes = { network: zero, body: zero, results: zero, state: zero, signers: zero, next_signers: zero };
+  const counts = { version: 1, ledger_id: 1, tx_count: 0, provider_height: 0, next_provider_height: 0 };
+  const place = { height: (parent?.height ?? 0) + 1, parent: parent ? hashHeader(parent) : zero };
+  const rest = { leader, time: "2027-01-01T00:00:00.000Z", matured_through: 0, log: { length: 0, hash: zero } };
+  return { ...hashes, ...counts, ...place, ...rest };
+}
+
+test("a follower does not read on from a block that has been replaced", async () => {
+  const first = headerAfter(undefined, "v0");
+  const served = [first, headerAfter(first, "v1"), headerAfter(headerAfter(first, "v2"), "v3")];
+  const ledger = {
+    id: 1,
+    name: "quill",
+    prover: { fateWithEnd: async () => ({}) },
+    history: { highest: 3, stopsShort: () => false },
+    nodes: { ask: async () => ({ page: [{ header: served.shift(), results: [] }] }) },
+  } as unknown as Entry;
+  const catalog = { currencyOf: async () => 1 } as unknown as Catalog;
+  const pages = new EventReader(catalog, { after: "1:0@1", follow: true }).read(ledger, async () => ledger);
+  assert.equal((await pages.next()).value?.cursor, "2:0@1");
+  assert.equal((await pages.next()).value?.cursor, "3:0@1");
+  await assert.rejects(pages.next(), /block 2 of ledger 1 was replaced .* go on from 2:0@1/);
+});
