@@ -376,6 +376,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [order-of-proofs-changes-slash](bug-order-of-proofs-changes-slash.md), [outage-retires-healthy-consumer](bug-outage-retires-healthy-consumer.md), [signed-withdrawal-leaves-vote](bug-signed-withdrawal-leaves-vote.md),
   [slower-blocks-eat-retire-slack](bug-slower-blocks-eat-retire-slack.md), [two-motions-stop-provider](bug-two-motions-stop-provider.md), [vote-on-periods-stops-provider](bug-vote-on-periods-stops-provider.md)
 - **Transfers after a stall or a forced loss:**
+  [search-keeps-void-payments](bug-search-keeps-void-payments.md), [successor-blames-its-lease](bug-successor-blames-its-lease.md),
   [return-unpaid-after-abandon](bug-return-unpaid-after-abandon.md), [repeat-missed-behind-late-transfer](bug-repeat-missed-behind-late-transfer.md),
   [delivered-transfer-reads-returned](bug-delivered-transfer-reads-returned.md), [providers-number-used-twice](bug-providers-number-used-twice.md), [returned-transfer-reads-delivered](bug-returned-transfer-reads-delivered.md),
   [routed-transfer-arrives-twice](bug-routed-transfer-arrives-twice.md), [passed-on-transfer-lost-after-second-fault](bug-passed-on-transfer-lost-after-second-fault.md), [equal-transfer-taken-for-repeat](bug-equal-transfer-taken-for-repeat.md),

@@ -12,10 +12,24 @@
 
 **Cost.** Transactions wait one block more after an abandon.
 
-| Other option, by reasoning only | Why not |
-| --- | --- |
-| A hash in each cursor | It would also tell the reader that its 500 is void, which operators now announce. But it changes a stored format in both clients and the API, and mends no cursor or program that exists |
-| A follower checks each block's parent | It does nothing for a stored cursor |
+## A running reader
 
-**What is still open.** A reader cannot tell a block from its replacement, as the expected failure `TestAReaderMissesNoDepositInABlockThatReplacesOneThatItHasRead` shows. By reading, a replacement can still hold a deposit in three ways. An empty block can still have events of its own, such as a withdrawal that came due in the stall. A consumer whose lease has run out needs a packet, which may bring transfers. `--forget` does not know which heights it gives up, so their blocks may be full.
+A follower used to read on from the lost block, and so kept its deposits too. Both clients now check that each block's parent is the one that they gave last. If not, they end with an error that names the cursor to go on from.
+They do not go back by themselves, since the caller must first take back what it has credited. So a follower now stops at an abandon, even if it had no event in that block. It costs one hash for each block.
+
+`TestAFollowerDoesNotReadOnFromABlockThatHasBeenReplaced` and TypeScript's `replaced.test.ts` failed before. On real processes `events --follow` read on before, and now ends with that error.
+
+## The attempt on stored cursors
+
+We gave Go's cursors four bytes of their block's hash, as in `6:0@1~1234abcd`, and had a reader go back to the start of a block that did not fit. The expected failure then passed. We took it out again:
+
+- Release 0.4.0 refuses such a cursor, so an exchange could neither go back to it nor share a cursor with it.
+- A cursor no longer equals one that is made from its place, which failed `TestAPeriodGivesExactlyItsEventsAndTheirBalances`.
+- By reading, it does nothing for a program that stores a cursor's fields, as callers of `StreamEvents` do. And after `--forget` it cannot say how many blocks to go back.
+
+So it needs a release that can change the API, in which the mark is first accepted and only later written.
+
+## What is still open
+
+A reader that starts from a stored cursor cannot tell a block from its replacement, as the expected failure `TestAReaderMissesNoDepositInABlockThatReplacesOneThatItHasRead` shows. By reading, a replacement can still hold a deposit in three ways. An empty block can still have events of its own, such as a withdrawal that came due in the stall. A consumer whose lease has run out needs a packet, which may bring transfers. `--forget` does not know which heights it gives up, so their blocks may be full.
 So the manual has readers go back to the start of that height. The same tester showed that [a batch called the lost block's row paid](bug-batch-calls-void-row-paid.md).

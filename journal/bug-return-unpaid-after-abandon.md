@@ -19,3 +19,5 @@ It adds nothing for the return of a transfer that was itself given up, whose sen
 
 **Cost.** One read for each return of a ledger's own currency, and one entry for each forced loss. A supply can pass its issuer's cap, by at most what the lost blocks sent.
 By reading, the return stays unpaid if the supply would pass 2^53 − 1, which no ledger can hold.
+
+The same tester's case of a third ledger that could send nothing, after its peer and the provider had both given up a block, holds on real processes since [early returns are set aside](bug-passed-on-transfer-lost-after-second-fault.md).
