@@ -2,7 +2,7 @@
 
 An independent tester (a model) found it by reading. It was then shown by a test, but not on real processes.
 
-**Cause.** `endsInVoid` took a failure to read that block's header for "not abandoned". The search could then keep a void payment, and show its row as paid.
+**Cause.** The search took a failure to read that block's header for "not abandoned". The search could then keep a void payment, and show its row as paid.
 
 **Fix.** The run fails, and can be repeated. Dropping the kept search instead would lose for good what it holds of pruned blocks.
 
