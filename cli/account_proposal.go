@@ -20,16 +20,23 @@ const defaultProposalPeriod = 7 * chain.Day
 
 // officer returns the account from which the sender's keys propose or approve. That is a key's own, unless the key
 // is not one of the officers, and an officer has put it on the keychain of its own account.
-func (s signedSender) officer(ctx context.Context, ledger *client.Ledger) (signedSender, error) {
+func (s signedSender) officer(ctx context.Context, ledger *client.Ledger, mayBeOffline bool) (signedSender, error) {
 	first := chain.AddressOf(s.keys[0].AccountKey())
-	keysOf := func(account chain.Address) ([]chain.Address, error) {
+	keysOf := func(ctx context.Context, account chain.Address) ([]chain.Address, error) {
 		report, err := client.Query(ctx, ledger, app.AccountKeys, app.BalanceRequest{Account: account})
 		return report.Value.Keys, err
 	}
+	// Only the first question is brief, since its answer shows that a node is in reach.
+	brief := ctx
+	if mayBeOffline {
+		var cancel context.CancelFunc
+		brief, cancel = context.WithTimeout(ctx, offlineAfter)
+		defer cancel()
+	}
 	// Without an answer, as when signing offline, the key stands for itself.
-	if officers, _ := keysOf(s.account); !slices.Contains(officers, first) {
+	if officers, _ := keysOf(brief, s.account); !slices.Contains(officers, first) {
 		for _, officer := range officers {
-			if deputies, err := keysOf(officer); err != nil || slices.Contains(deputies, first) {
+			if deputies, err := keysOf(ctx, officer); err != nil || slices.Contains(deputies, first) {
 				return signedSender{officer, s.keys}, err
 			}
 		}
@@ -59,12 +66,7 @@ func (s *sending) wrapInProposal(ctx context.Context, ledger *client.Ledger, sen
 		Intent: app.Intent{Operations: s.draft.Operations, Memo: s.draft.Memo},
 	}
 	s.draft.Operations, s.draft.Memo = []chain.Operation{app.Propose.With(proposing)}, ""
-	if s.printsSigned {
-		brief, cancel := context.WithTimeout(ctx, offlineAfter)
-		defer cancel()
-		return sender.officer(brief, ledger)
-	}
-	return sender.officer(ctx, ledger)
+	return sender.officer(ctx, ledger, s.printsSigned)
 }
 
 func (s *sending) printProposal(receipt *client.Receipt) error {
@@ -119,7 +121,7 @@ func (s *sending) approve(ctx context.Context, ledger string, approval app.Appro
 	if err != nil {
 		return err
 	}
-	officer, err := sender.officer(ctx, reached)
+	officer, err := sender.officer(ctx, reached, false)
 	if err != nil {
 		return err
 	}

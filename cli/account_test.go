@@ -2,11 +2,14 @@ package cli
 
 import (
 	"encoding/json"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"harbor/api/harborv1"
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
@@ -65,6 +68,19 @@ func TestAProposalThatWouldLastTooLongIsNotSigned(t *testing.T) {
 		w.refuse("--propose-for must be above zero and at most 30d", propose+period+" --sign-only")
 	}
 	require.WithinDuration(t, time.Now().Add(30*chain.Day.Std()), signedOperation[app.Proposing](w, propose+"30d").Until.Std(), time.Hour)
+}
+
+func TestAProposalIsSignedThoughANodeThatHasAnsweredIsThenLate(t *testing.T) {
+	w := newWorld(t)
+	w.json("keys new dave")
+	w.Edit(func(n *ledgertest.Network) { n.Step() })
+	var queries atomic.Int64
+	w.quill.Lie(func(answer proto.Message) {
+		if _, isQuery := answer.(*harborv1.QueryResponse); isQuery && queries.Add(1) > 1 {
+			time.Sleep(offlineAfter)
+		}
+	})
+	w.signed("pay --ledger 1 --to dave --amount 1 --sign-with dave --from " + bob.String() + " --propose")
 }
 
 func TestAChangeOfKeysUndoesNoOtherThatCameFirst(t *testing.T) {

@@ -618,6 +618,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [witness-mixes-ledgers-after-retirement](bug-witness-mixes-ledgers-after-retirement.md), [witness-skips-consumers](bug-witness-skips-consumers.md), [witness-wants-leaver-running](bug-witness-wants-leaver-running.md)
 - **Tests that failed now and then:**
   [flaky-crash-stack](bug-flaky-crash-stack.md), [flaky-mesh-harness](bug-flaky-mesh-harness.md), [flaky-status-race](bug-flaky-status-race.md), [one-refusal-beside-a-late-node](bug-one-refusal-beside-a-late-node.md),
+  [sign-only-proposal-gives-up-early](bug-sign-only-proposal-gives-up-early.md),
   [flaky-fuzz-deadline](bug-flaky-fuzz-deadline.md), [flaky-halted-search](bug-flaky-halted-search.md), [flaky-lease-and-pool](bug-flaky-lease-and-pool.md), [flaky-missing-report](bug-flaky-missing-report.md),
   [flaky-receipts](bug-flaky-receipts.md), [flaky-signing](bug-flaky-signing.md), [flaky-simulator-seeds](bug-flaky-simulator-seeds.md), [flaky-slow-flushes](bug-flaky-slow-flushes.md), [flaky-succession](bug-flaky-succession.md)
 - **What had not been tested:**

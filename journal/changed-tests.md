@@ -206,4 +206,4 @@ A model that wrote none of these changes compared each with what it replaced.
 
 `TestACancelledSeriesHandsBackWhatItSigned` cancels at the first node's first answer. If that node was 500 ms late, the other rightly saved the whole series, so the test asserted on speed.
 It now sends the series to the first node alone, and asserts the same. With one call in eight delayed by about a second, it failed 9 runs of 40 before, and none of 40 since.
-No other test of `client`, `cli` or `payouts` failed in a run with those delays.
+Those delays failed one other test of `client`, `cli` and `payouts`, by [a bug in the command](bug-sign-only-proposal-gives-up-early.md).
