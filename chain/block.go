@@ -164,8 +164,6 @@ func (c *CertifiedHeader) Verify(domain Domain, set *Set) error {
 	case c.Certificate.Kind != KindCommit || c.Certificate.Height != c.Header.Height ||
 		c.Certificate.Block != c.Header.Hash():
 		return errors.New("the certificate does not commit this header")
-	case c.Certificate.IsBlank():
-		return ErrBlankCertificate
 	}
 	return c.Certificate.Verify(domain, set)
 }

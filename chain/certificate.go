@@ -34,20 +34,6 @@ func NewCertificate(set *Set, votes []Vote) Certificate {
 	return c
 }
 
-// BlankCertificate goes with the last block of a retired ledger, if a vote on the provider has chosen one whose
-// commits were lost. It proves nothing: the provider's record of that vote does.
-func BlankCertificate(header *Header) Certificate {
-	return Certificate{Statement: Statement{Kind: KindCommit, Position: Position{Height: header.Height}, Block: header.Hash()}}
-}
-
-// IsBlank reports whether the certificate has the form that BlankCertificate gives.
-func (c *Certificate) IsBlank() bool {
-	return c.Round == 0 && len(c.Signers) == 0 && len(c.Signatures) == 0
-}
-
-// ErrBlankCertificate means that a header is sound in all but its signatures, of which it has none.
-var ErrBlankCertificate = errors.New("the header has no signatures, and is not known to be one at which a vote has ended its ledger")
-
 // Has reports whether the member at index signed.
 func (c *Certificate) Has(index int) bool {
 	return index/8 < len(c.Signers) && c.Signers[index/8]&(1<<(index%8)) != 0

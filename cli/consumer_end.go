@@ -15,7 +15,6 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
-	"harbor/codec"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
 	"harbor/internal/host/home"
@@ -35,8 +34,7 @@ of them cannot, its last transactions stay unknown, and its validators cannot le
 
 The vote passes once over two thirds of the power has named the same block, and cannot be undone. Any later
 block is given up with its transactions, even if they were confirmed. So first start every node that can be started.
-Run it on the validator's host, which then keeps that block's state for a successor. The newest block may be one on which
-validators are locked, though its certificate is lost. The vote then makes it final.`,
+Run it on the validator's host, which then keeps that block's state for a successor.`,
 		Example: "  harbor consumer end quill --height 5120 --from v0",
 		Args:    console.Arguments("NAME"),
 	}
@@ -75,7 +73,7 @@ validators are locked, though its certificate is lost. The vote then makes it fi
 }
 
 // blockToEndAt returns the header to vote for, or nil for a ledger with no block. It insists on the block's whole
-// state, or its parent's and a node that can run it, since without that no successor could ever start from the end.
+// state, since without that no successor could ever start from the end.
 func (p *program) blockToEndAt(ctx context.Context, record *provider.Ledger, validator string, height *uint64, force bool) (*chain.Header, error) {
 	ledger, err := p.ledger(ctx, byID(record.ID))
 	if err != nil {
@@ -108,66 +106,22 @@ func (p *program) blockToEndAt(ctx context.Context, record *provider.Ledger, val
 	if err != nil {
 		return nil, fmt.Errorf("no state of %s is at hand (%w); start a node of it, or run this on the validator's host; if none has ever started, pass --force", record.Name, err)
 	}
-	newest := last.Height
-	locked, isOffered := p.lockedAfter(ctx, ledger, last, h, config)
-	if locked != nil {
-		newest = locked.Height
-	}
 	switch claimed := leastEnd(ctx, ledger, record, h, config); {
 	case last.Height < record.ReportedHeight:
 		return nil, fmt.Errorf("this host can get only block %d of %s, and the provider has read block %d; start a node that has that block", last.Height, record.Name, record.ReportedHeight)
 	case last.Height < claimed && !force && end == nil:
 		return nil, fmt.Errorf("this host can get only block %d of %s, and block %d has been seen or claimed; let the nodes fetch it, or give it up with --force", last.Height, record.Name, claimed)
-	case height == nil || *height != newest && (*height != last.Height || !force):
-		return nil, fmt.Errorf("the newest block of %s that this host can get is %d; if no validator has a later one, vote with --height %[2]d", record.Name, newest)
-	case !force && end == nil && isOffered && locked == nil:
-		return nil, fmt.Errorf("a node holds block %d of %s, which may have been confirmed, and this vote would give it up; "+
-			"run this where the validator's own node has fetched it, or once a third of the power has voted for it, or give it up with --force", newest+1, record.Name)
-	case !force && end == nil && isLockedAbove(h, config, record.ID, newest):
+	case height == nil || *height != last.Height:
+		return nil, fmt.Errorf("the newest block of %s that this host can get is %d; if no validator has a later one, vote with --height %[2]d", record.Name, last.Height)
+	case !force && end == nil && isLockedAbove(h, config, record.ID, last.Height):
 		return nil, fmt.Errorf("%s is locked on block %d of %s, so that block may have been confirmed, and this vote would give it up; "+
-			"start the other validators' nodes so that they finish it, or give it up with --force", validator, newest+1, record.Name)
-	case *height > last.Height:
-		return locked, nil
+			"start the other validators' nodes so that they finish it, or give it up with --force", validator, last.Height+1, record.Name)
 	case last.Height == 0:
 		return nil, nil
 	case own != nil && own.Header == *last.header:
 		return last.header, own.Publish(h)
 	}
 	return last.header, nil
-}
-
-// lockedAfter returns the block after last, if that may have been final though no node has its certificate. Nothing proves what a node
-// says of it. So that must be the validator's own, or else over a third of the power must have voted for the block. isOffered is any node's word.
-func (p *program) lockedAfter(ctx context.Context, ledger *client.Ledger, last *lastState, h home.Home, config *supervisor.Config) (_ *chain.Header, isOffered bool) {
-	offerIn := func(status *client.Status) *chain.Header {
-		header, err := codec.Decode[chain.Header](status.Node.GetLockedHeader())
-		if err != nil || header.Height != last.Height+1 || last.Height > 0 && header.Parent != last.header.Hash() {
-			return nil
-		}
-		return &header
-	}
-	if own := offerIn(ownNodesStatus(ctx, ledger, h, config)); own != nil {
-		return own, true
-	}
-	answers, _ := ledger.Survey(ctx)
-	for _, status := range answers {
-		if offered := offerIn(status); offered != nil {
-			if isOffered = true; p.isBackedAsEnd(ctx, offered) {
-				return offered, true
-			}
-		}
-	}
-	return nil, isOffered
-}
-
-func (p *program) isBackedAsEnd(ctx context.Context, header *chain.Header) bool {
-	ledger, err := p.ledger(ctx, chain.ProviderName)
-	if err != nil {
-		return false
-	}
-	ending, err := client.Query(ctx, ledger, provider.EndingQuery, provider.LedgerRequest{ID: header.Ledger})
-	return err == nil && (ending.Value.End.Voted() == header.Hash() ||
-		slices.ContainsFunc(ending.Value.Votes, func(t provider.EndTally) bool { return t.Hash == header.Hash() && t.Power > ending.Value.SetPower/3 }))
 }
 
 // isLockedAbove goes by the signer's record on this host. A lock is all that may be left of a block whose certificate only a client holds.

@@ -8,12 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/home"
 	"harbor/internal/host/signed"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/node/server/servertest"
 	"harbor/internal/signer"
 )
 
@@ -53,31 +51,4 @@ func TestAVoterThatIsLockedOnALaterBlockGivesItUpOnlyByForce(t *testing.T) {
 	commitNext(t, w.home, quill)
 	w.refuse("may have been confirmed", vote)
 	w.json(vote + " --force")
-}
-
-func TestAVoterTakesAnotherNodesWordForALockedBlockOnlyOnceAThirdHasVotedForIt(t *testing.T) {
-	w := newWorld(t)
-	_, failure := runOffline(t, w.home, fmt.Sprintf("%x", sha256.Sum256([]byte("v3"))), "keys import v3 -")
-	require.Empty(t, failure)
-	var locked chain.Header
-	w.Edit(func(n *ledgertest.Network) {
-		quill := n.Consumer("quill")
-		retireQuill(n)
-		locked = *quill.Head().Header
-		locked.Height, locked.Parent = locked.Height+1, quill.Head().Hash
-	})
-	w.quill.Behave(servertest.Conduct{Locked: &locked})
-	vote := func(height uint64) string {
-		return fmt.Sprint("consumer end quill --validator v3 --from v3 --sign-only --height ", height)
-	}
-	for _, voter := range []string{"v0", "v1"} {
-		w.refuse("may have been confirmed", vote(locked.Height-1))
-		w.refuse("vote with --height", vote(locked.Height))
-		w.Edit(func(n *ledgertest.Network) {
-			n.Do(voter, provider.VoteEnd.With(provider.EndBallot{Validator: voter, Ledger: 1, Last: &locked}))
-		})
-	}
-	w.refuse(fmt.Sprint("vote with --height ", locked.Height), vote(locked.Height-1))
-	w.json(vote(locked.Height-1) + " --force")
-	w.json(vote(locked.Height))
 }

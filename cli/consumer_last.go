@@ -155,7 +155,10 @@ func claimedHeight(s *client.Status) uint64 { return max(s.Height, s.Node.GetNet
 // leastEnd returns a height that a retired ledger has reached, by the provider's record, by what this home has seen, or by the mere word of a node.
 // That of a validator's own node counts too, if config is set.
 func leastEnd(ctx context.Context, ledger *client.Ledger, record *provider.Ledger, h home.Home, config *supervisor.Config) uint64 {
-	end := max(record.ReportedHeight, ledger.Seen(), claimedHeight(ownNodesStatus(ctx, ledger, h, config)))
+	end := max(record.ReportedHeight, ledger.Seen())
+	if config != nil {
+		end = max(end, ownNodesClaim(ctx, ledger, h, config))
+	}
 	answers, _ := ledger.Survey(ctx)
 	for _, status := range answers {
 		end = max(end, claimedHeight(status))
@@ -163,23 +166,20 @@ func leastEnd(ctx context.Context, ledger *client.Ledger, record *provider.Ledge
 	return end
 }
 
-// ownNodesStatus is empty if the validator's node of the ledger does not answer.
-func ownNodesStatus(ctx context.Context, ledger *client.Ledger, h home.Home, config *supervisor.Config) *client.Status {
-	if config == nil {
-		return new(client.Status)
-	}
+// ownNodesClaim is 0 if the validator's node of the ledger does not answer.
+func ownNodesClaim(ctx context.Context, ledger *client.Ledger, h home.Home, config *supervisor.Config) uint64 {
 	genesis, err := h.Genesis(ledger.Domain().Ledger)
 	if err != nil {
-		return new(client.Status)
+		return 0
 	}
 	url := ownNode(ctx, h, config, genesis).API
 	ctx, cancel := context.WithTimeout(ctx, statusWithin)
 	defer cancel()
 	status, err := ledger.At(url).Status(ctx)
 	if err != nil {
-		return new(client.Status)
+		return 0
 	}
-	return status
+	return claimedHeight(status)
 }
 
 func throughScratchFile(ledger *client.Ledger, fetch func(path string) (*chain.Header, error)) (last *lastState, _ error) {

@@ -8,4 +8,4 @@
 
 **Test.** `TestAStatusReadsNothingThatTheSavingOfABlockWrites` asks for the status through 15 blocks. Under the race detector it failed 9 runs of 10 before. The first test then passed 200 runs of 200.
 
-**Cost.** None.
+**Cost.** None. The fix for the locked block was undone soon after, and this fix and its test went with it.

@@ -381,9 +381,7 @@ type NodeStatus struct {
 	// not answer this node. A node without a signing key cannot tell the second.
 	Absent []string `protobuf:"bytes,14,rep,name=absent,proto3" json:"absent,omitempty"`
 	// On a retired ledger: this validator's closings of the node's newest block. The provider's query `lineage` gives the outcome.
-	Closings []*Closing `protobuf:"bytes,15,rep,name=closings,proto3" json:"closings,omitempty"`
-	// On a retired ledger: the encoded header of the next block, if the node holds that, and it may have been final. A vote can end the ledger there.
-	LockedHeader  []byte `protobuf:"bytes,16,opt,name=locked_header,json=lockedHeader,proto3" json:"locked_header,omitempty"`
+	Closings      []*Closing `protobuf:"bytes,15,rep,name=closings,proto3" json:"closings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,13 +517,6 @@ func (x *NodeStatus) GetAbsent() []string {
 func (x *NodeStatus) GetClosings() []*Closing {
 	if x != nil {
 		return x.Closings
-	}
-	return nil
-}
-
-func (x *NodeStatus) GetLockedHeader() []byte {
-	if x != nil {
-		return x.LockedHeader
 	}
 	return nil
 }
@@ -4905,7 +4896,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x05Entry\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\rR\bledgerId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
-	"\x04slot\x18\x03 \x01(\rR\x04slot\"\xf8\x03\n" +
+	"\x04slot\x18\x03 \x01(\rR\x04slot\"\xd3\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12%\n" +
@@ -4924,8 +4915,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x0fwindow_attended\x18\f \x01(\x04R\x0ewindowAttended\x12\x1b\n" +
 	"\twrong_key\x18\r \x01(\bR\bwrongKey\x12\x16\n" +
 	"\x06absent\x18\x0e \x03(\tR\x06absent\x12.\n" +
-	"\bclosings\x18\x0f \x03(\v2\x12.harbor.v1.ClosingR\bclosings\x12#\n" +
-	"\rlocked_header\x18\x10 \x01(\fR\flockedHeader\"9\n" +
+	"\bclosings\x18\x0f \x03(\v2\x12.harbor.v1.ClosingR\bclosings\"9\n" +
 	"\aClosing\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x17\n" +

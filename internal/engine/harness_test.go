@@ -51,8 +51,6 @@ type cluster struct {
 	checkpoint *light.Checkpoint
 	liable     light.Liable
 	retired    bool
-	// votedEnd is the provider's record, unless it is zero.
-	votedEnd light.Link
 	// older are the members that pass for release 0.3.0.
 	older []int
 	// unread takes away the reader that otherwise asks each member for its status, next at readAt.
@@ -193,8 +191,7 @@ func (c *cluster) openOn(disk *memdisk.Disk, keys ...chain.PrivateKey) (*member,
 	m.Engine, err = engine.Open(engine.Config{
 		Genesis: genesis, Rules: rules,
 		FirstState: func() (*state.Tree, error) { return tree, nil }, Signer: session, SnapshotStep: cmp.Or(c.snapshotStep, 2), Checkpoint: c.checkpoint, Liable: c.liable,
-		Retired: func() bool { return c.retired }, VotedEnd: func() light.Link { return c.votedEnd },
-		EndedBy: func(height uint64) bool { return c.votedEnd.Height > 0 && c.votedEnd.Height <= height },
+		Retired: func() bool { return c.retired },
 		Disk:    m.disk, Clock: m, Network: m, Background: m.inBackground, Chore: m.inBackground, Work: &m.work,
 		Log: slog.New(slog.DiscardHandler), OnFinal: func(engine.Final) {}, OnTurn: func() {}, OnCaughtUp: func() {},
 	})

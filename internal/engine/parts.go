@@ -77,7 +77,7 @@ func (e *Engine) assemble() {
 		Blocks: e.blocks, Stepping: e.window.Running(c.Background), Background: c.Background, Uptime: env.Uptime, Work: c.Work, Fail: e.fail,
 	})
 	e.sync = catchup.NewSync(catchup.Config{
-		Domain: env.Domain, Checkpoint: c.Checkpoint, Liable: c.Liable, Tip: c.Tip, VotedEnd: c.VotedEnd, SnapshotGap: 4 * e.keeper.Step(),
+		Domain: env.Domain, Checkpoint: c.Checkpoint, Liable: c.Liable, Tip: c.Tip, SnapshotGap: 4 * e.keeper.Step(),
 		Disk: c.Disk, Blocks: e.blocks, Snapshots: e.snapshots, Network: c.Network, Out: env.Out, Log: c.Log,
 	})
 

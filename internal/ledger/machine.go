@@ -170,13 +170,10 @@ func (m *Machine) Saved(id chain.TxID) bool {
 }
 
 // Supported returns ErrUnsupportedVersion if this program cannot run the next block.
-func (m *Machine) Supported() error { return m.SupportedAfter(m.head) }
-
-// SupportedAfter is Supported for a head that the caller holds, and so may run beside Commit.
-func (m *Machine) SupportedAfter(head *Head) error {
-	if terms, have := head.Terms, m.rules.Application.Version; terms.Version > have && head.loaded == nil {
+func (m *Machine) Supported() error {
+	if terms, have := m.head.Terms, m.rules.Application.Version; terms.Version > have && m.head.loaded == nil {
 		return fmt.Errorf("%w: block %d needs version %d of %s, and this program has %d; install the newer one",
-			ErrUnsupportedVersion, head.Height+1, terms.Version, terms.Application, have)
+			ErrUnsupportedVersion, m.head.Height+1, terms.Version, terms.Application, have)
 	}
 	return nil
 }

@@ -77,9 +77,7 @@ func (n *Node) learnHeirs() {
 
 // checkNotPastEnd fails if the node's state holds blocks that a vote or a takeover has given up.
 func (n *Node) checkNotPastEnd() error {
-	head, voted := n.newest.Load(), n.votedEnd()
-	isRival := voted.Height > 0 && head.Height == voted.Height && head.Hash != voted.Hash
-	if r, own := n.retirement.Load(), head.Height; r != nil && r.Ended && (own > r.Reached || isRival) {
+	if r, own := n.retirement.Load(), n.newest.Load().Height; r != nil && r.Ended && own > r.Reached {
 		return fmt.Errorf("the ledger ended at block %d, and this node's state is that of block %d, which %w; ask another node, or the ledger's successor", r.Reached, own, server.ErrUndone)
 	}
 	return nil

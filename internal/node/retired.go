@@ -3,9 +3,6 @@ package node
 import (
 	"io"
 	"os"
-
-	"harbor/chain"
-	"harbor/light"
 )
 
 // A Retirement is the provider's word that the node's ledger is retired. A ledger that was halted never hears it.
@@ -13,8 +10,6 @@ type Retirement struct {
 	// Reached is the height of the newest block that the provider has read. Ended means that it has recorded that block as the last.
 	Reached uint64
 	Ended   bool
-	// Voted is that block's hash, if a vote has chosen it.
-	Voted chain.Hash
 }
 
 // Retire makes the node sign nothing more, since a later block would be missing from a successor. It goes
@@ -31,7 +26,7 @@ func (n *Node) learnEnd() {
 		return
 	}
 	if end := n.config.End(); end != nil {
-		n.Retire(&Retirement{Reached: end.Height, Ended: true, Voted: end.Voted()})
+		n.Retire(&Retirement{Reached: end.Height, Ended: true})
 	}
 }
 
@@ -50,13 +45,6 @@ func (n *Node) isRetired() bool { return n.retirement.Load() != nil }
 func (n *Node) hasEndedBy(height uint64) bool {
 	r := n.retirement.Load()
 	return r != nil && r.Ended && r.Reached <= height
-}
-
-func (n *Node) votedEnd() light.Link {
-	if r := n.retirement.Load(); r != nil && r.Voted != (chain.Hash{}) {
-		return light.Link{Height: r.Reached, Hash: r.Voted}
-	}
-	return light.Link{}
 }
 
 // isReadable reports whether the node may answer from its state. A retired ledger may never have a quorum

@@ -45,9 +45,7 @@ func (s service) PinLast() (*ledger.Head, *state.Version) { return s.engine.PinH
 func (s service) Status() (status server.Status) {
 	s.awaitReadable(standing.Glance)
 	s.closeLedger()
-	s.with(func(e *engine.Engine) {
-		status.Status, status.Closings, status.Locked = e.Status(), e.Closings(), e.Locked()
-	})
+	s.with(func(e *engine.Engine) { status.Status, status.Closings = e.Status(), e.Closings() })
 	if s.isRetired() {
 		status.CaughtUp, status.NetworkHeight = s.isReadable(), max(status.NetworkHeight, s.claimedBefore.Load())
 		status.Halted = status.CaughtUp && time.Now().After(s.newest.Load().LeaseEnd.Std())

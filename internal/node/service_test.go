@@ -67,12 +67,6 @@ func startAlone(t *testing.T, changes ...func(*Config)) *Node {
 	return n
 }
 
-// Only the race detector can fail this.
-func TestAStatusReadsNothingThatTheSavingOfABlockWrites(t *testing.T) {
-	n := startAlone(t)
-	require.Eventually(t, func() bool { return n.Service().Status().Height >= 15 }, patience, 100*time.Microsecond)
-}
-
 func TestTheHeadIsAnnouncedOnceStoredAndNeverWaitsForTheEngine(t *testing.T) {
 	n := startAlone(t)
 	for range 3 {

@@ -99,7 +99,7 @@ func (n *Node) startEngine() (err error) {
 		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, Tip: n.config.Tip, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
 		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Cores: n.config.Cores, Log: n.config.Log,
 		HostRules: n.config.HostRules, FirstStateFile: n.config.FirstState,
-		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work, Retired: n.isRetired, EndedBy: n.hasEndedBy, VotedEnd: n.votedEnd,
+		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work, Retired: n.isRetired, EndedBy: n.hasEndedBy,
 		LastState: n.config.lastState(), LastHeight: cmp.Or(n.config.Retired, new(Retirement)).Reached,
 		Segments: blockstore.Options{Unprune: n.config.Index},
 	})

@@ -3,9 +3,7 @@ package verify
 import (
 	"context"
 	"errors"
-	"fmt"
 
-	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/light"
 )
@@ -23,22 +21,4 @@ func (l *Ledger) tipFrom(ctx context.Context, height uint64) (light.Link, error)
 		err = errNoTip
 	}
 	return light.Link(answer.Value), err
-}
-
-// verifyVoted believes a header with a blank certificate, if a vote has ended the ledger there. A link or a tip
-// would not do: a node could then strip any block, and leave its receipts unable to verify offline.
-func (l *Ledger) verifyVoted(ctx context.Context, header *Header) error {
-	blank := header.Verify(l.Pool.Domain, header.Signers)
-	if !errors.Is(blank, chain.ErrBlankCertificate) || l.IsProvider() {
-		return blank
-	}
-	answer, err := Query(ctx, l.network.Provider, provider.LineageQuery, provider.LedgerRequest{ID: l.Pool.Domain.Ledger})
-	if err != nil {
-		return fmt.Errorf("%w; the provider is needed to show that: %w", blank, err)
-	}
-	if answer.Value.End.Voted() != header.Header.Hash() {
-		return blank
-	}
-	l.keep(header, light.Checkpoint{})
-	return nil
 }

@@ -89,7 +89,7 @@ func (l *Ledger) Verify(ctx context.Context, certified *chain.CertifiedHeader, s
 		err = l.advance(header, func(uint64) (*chain.CertifiedHeader, *chain.Set, error) { return nil, nil, errNeedsProvider })
 	}
 	l.seen.verifying.Unlock()
-	if errors.Is(err, errNeedsProvider) || errors.Is(err, chain.ErrBlankCertificate) || errors.Is(err, light.ErrOldSet) {
+	if errors.Is(err, errNeedsProvider) || errors.Is(err, light.ErrOldSet) {
 		err = l.verifyFar(ctx, header)
 	}
 	if err != nil {
@@ -145,12 +145,8 @@ func (l *Ledger) VerifyOld(ctx context.Context, header *Header) error {
 	return nil
 }
 
-// Advance verifies a header by its own certificate, and follows the provider to its set if need be. If the
-// certificate is blank, the provider must have recorded a vote for the header.
+// Advance verifies a header by its own certificate, and follows the provider to its set if need be.
 func (l *Ledger) Advance(ctx context.Context, header *Header) error {
-	if header.Certificate.IsBlank() {
-		return l.verifyVoted(ctx, header)
-	}
 	return l.network.withProvider(ctx, func(provider light.Fetch) error { return l.advance(header, provider) })
 }
 

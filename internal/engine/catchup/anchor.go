@@ -96,23 +96,6 @@ func (s *Sync) tip() light.Link {
 	return s.config.Tip()
 }
 
-// VotedEnd returns the block at which a vote has ended the ledger, or a zero link.
-func (s *Sync) VotedEnd() light.Link {
-	if s.config.VotedEnd == nil {
-		return light.Link{}
-	}
-	return s.config.VotedEnd()
-}
-
-// verify checks a header's certificate, for which the provider's record of a vote may stand.
-func (s *Sync) verify(header *chain.CertifiedHeader, signers *chain.Set) error {
-	err := header.Verify(s.config.Domain, signers)
-	if errors.Is(err, chain.ErrBlankCertificate) && s.VotedEnd() == light.LinkOf(&header.Header) {
-		return nil
-	}
-	return err
-}
-
 // vouch decides whether liable validators signed a header, or it is the tip. errNotYet leaves that open, and any other
 // error is the fault of the source.
 func (s *Sync) vouch(record *blockstore.Record, fetch light.Fetch) error {
@@ -121,7 +104,7 @@ func (s *Sync) vouch(record *blockstore.Record, fetch light.Fetch) error {
 		return light.Reach(domain, checkpoint.ProviderHeight+1, checkpoint.Set, header, record.Signers, fetch)
 	}
 	if light.Overlaps(checkpoint.Set, record.Signers, &header.Certificate) || s.isLiable(header.Header.ProviderHeight, record.Signers) ||
-		s.tip() == light.LinkOf(&header.Header) || s.VotedEnd() == light.LinkOf(&header.Header) {
+		s.tip() == light.LinkOf(&header.Header) {
 		return nil
 	}
 	s.asker.wakeBy(s.asker.now + pace.Moment)
@@ -166,7 +149,7 @@ func (s *Sync) findAnchor(head *ledger.Head) {
 	}
 	if t.record == nil {
 		var err error
-		if t.record, err = s.recordOf(got.message.Block); err != nil {
+		if t.record, err = recordOf(head.Domain, got.message.Block); err != nil {
 			s.trial = nil
 			s.asker.reject(got)
 			return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor/internal/engine/pace"
+	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
 	"harbor/light"
@@ -36,13 +37,13 @@ type pass struct {
 	hasLacked, wasWhole bool
 }
 
-func (s *Sync) keepCertificates() error {
+func (s *Sync) keepCertificates(head *ledger.Head) error {
 	p, a := &s.pass, &s.asker
 	if len(p.missing) == 0 && len(p.fetched) == 0 && a.now >= p.nextAt {
 		s.nextSegment()
 	}
 	if len(p.missing) > 0 {
-		s.askCertificates()
+		s.askCertificates(head)
 	}
 	if len(p.fetched) > 0 && (len(p.missing) == 0 || p.skip > 0) {
 		kept, err := s.config.Blocks.KeepCertificates(p.fetched)
@@ -82,7 +83,7 @@ func (s *Sync) nextSegment() {
 	}
 }
 
-func (s *Sync) askCertificates() {
+func (s *Sync) askCertificates(head *ledger.Head) {
 	p, a := &s.pass, &s.asker
 	var got *question
 	for i, link := range p.missing[:min(len(p.missing), certificateWindow)] {
@@ -97,7 +98,7 @@ func (s *Sync) askCertificates() {
 	top := p.missing[0]
 	switch {
 	case got != nil:
-		record, err := s.recordOf(got.message.Block)
+		record, err := recordOf(head.Domain, got.message.Block)
 		if err != nil || record.Certificate.Block != top.Hash {
 			a.reject(got)
 			return

@@ -43,7 +43,7 @@ func serveBlock(blocks *blockstore.Store, want wire.WantBlock) *wire.Block {
 
 // recordOf checks that the parts of a block fit its header, and that the set which the header names
 // certified it. Whether that header belongs to this chain is left to the caller.
-func (s *Sync) recordOf(block *wire.Block) (*blockstore.Record, error) {
+func recordOf(domain chain.Domain, block *wire.Block) (*blockstore.Record, error) {
 	signers, err := chain.NewSet(block.Signers)
 	if err != nil {
 		return nil, err
@@ -59,7 +59,7 @@ func (s *Sync) recordOf(block *wire.Block) (*blockstore.Record, error) {
 			return nil, errors.New("the block's parts do not fit its header")
 		}
 	}
-	return record, s.verify(block.Header, signers)
+	return record, block.Header.Verify(domain, signers)
 }
 
 // FillIn takes the place of Advance once head is an ended ledger's last block. A node that came to that by a snapshot
@@ -73,19 +73,19 @@ func (s *Sync) FillIn(head *ledger.Head, alarm *pace.Alarm) error {
 	s.asker.begin(alarm.Now)
 	defer func() { alarm.Set(s.asker.end()) }()
 	if s.config.Blocks.Last() >= head.Height {
-		return s.keepHistory()
+		return s.keepHistory(head)
 	}
-	return s.keepRecord(s.asker.ask(recordAt(head.Height), holdsBlock(head.Height)), head.Hash, s.config.Blocks.Append)
+	return s.keepRecord(head.Domain, s.asker.ask(recordAt(head.Height), holdsBlock(head.Height)), head.Hash, s.config.Blocks.Append)
 }
 
-func (s *Sync) keepHistory() error {
-	return errors.Join(s.backfill(), s.keepAncestors(), s.keepCertificates())
+func (s *Sync) keepHistory(head *ledger.Head) error {
+	return errors.Join(s.backfill(head), s.keepAncestors(), s.keepCertificates(head))
 }
 
 // backfill fetches the blocks that the log lacks below its end, newest first, so that each is
 // proven by the parent hash of the one above. It mends damaged blocks too, also above a head whose replay
 // has stopped, since a peer may be waiting for what this node holds below them.
-func (s *Sync) backfill() error {
+func (s *Sync) backfill(head *ledger.Head) error {
 	top, hash, missing := s.config.Blocks.Missing()
 	if !missing {
 		return nil
@@ -97,15 +97,15 @@ func (s *Sync) backfill() error {
 	for height := top - 1; height > 0 && height+uint64(s.asker.window(backfillWindow, backfillWindow)) > top; height-- {
 		s.asker.askAhead(recordAt(height), holdsBlock(height))
 	}
-	return s.keepRecord(got, hash, s.config.Blocks.Fill)
+	return s.keepRecord(head.Domain, got, hash, s.config.Blocks.Fill)
 }
 
 // keepRecord saves the block of an answer, if one has come and has that hash.
-func (s *Sync) keepRecord(got *question, hash chain.Hash, save func(*blockstore.Record) error) error {
+func (s *Sync) keepRecord(domain chain.Domain, got *question, hash chain.Hash, save func(*blockstore.Record) error) error {
 	if got == nil {
 		return nil
 	}
-	record, err := s.recordOf(got.message.Block)
+	record, err := recordOf(domain, got.message.Block)
 	if err != nil || record.Certificate.Block != hash {
 		s.asker.reject(got)
 		return nil //nolint:nilerr // The peer is at fault, not this node.

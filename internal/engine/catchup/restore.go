@@ -170,7 +170,7 @@ func (s *Sync) trustBlock(head *ledger.Head) {
 	if got == nil {
 		return
 	}
-	record, err := s.recordOf(got.message.Block)
+	record, err := recordOf(head.Domain, got.message.Block)
 	if err != nil {
 		s.asker.reject(got)
 		return
@@ -179,7 +179,7 @@ func (s *Sync) trustBlock(head *ledger.Head) {
 	switch hash, linked := s.anchor.hashAt(r.height); {
 	case linked && hash != record.Certificate.Block:
 		err = errors.New("the block is no ancestor of the anchor")
-	case linked, s.VotedEnd() == light.LinkOf(&record.Header):
+	case linked:
 	case s.isBeforeCheckpoint(head):
 		err = s.vouch(record, fetch)
 	default:

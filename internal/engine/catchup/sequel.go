@@ -49,7 +49,7 @@ func (s *Sync) Sequel(header *chain.Header) (sequel []*blockstore.Record) {
 			break
 		}
 		// A false answer is rejected once its height has come.
-		record, err := s.recordOf(got.message.Block)
+		record, err := recordOf(s.config.Domain, got.message.Block)
 		if err != nil || record.Header.Parent != header.Hash() || record.Header.Signers != header.Signers ||
 			!(&chain.Block{Header: record.Header, Body: record.Body}).IsQuick() {
 			break

@@ -30,7 +30,7 @@ func (s *Sync) fetchSteps(steps *steps, from *source) light.Fetch {
 			if got == nil {
 				return nil, nil, errNotYet
 			}
-			step, err := s.recordOf(got.message.Block)
+			step, err := recordOf(s.config.Domain, got.message.Block)
 			if err != nil {
 				return nil, nil, err
 			}

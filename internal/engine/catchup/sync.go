@@ -38,8 +38,6 @@ type Config struct {
 	Liable light.Liable
 	// Tip, if set, gives the newest header that the provider has read of this consumer, or a zero link. It answers at once.
 	Tip func() light.Link
-	// VotedEnd, if set, gives the block at which a vote has ended the ledger, or a zero link. It needs no certificate.
-	VotedEnd func() light.Link
 	// SnapshotGap is how many turns ahead a snapshot must be to beat running them.
 	SnapshotGap uint64
 	Disk        disk.FS
@@ -208,7 +206,7 @@ func (s *Sync) Advance(head *ledger.Head, hold Hold, now time.Duration) (found F
 	found, restoring, err := s.advanceRestore(head, now)
 	if err == nil && found.Header == nil && !restoring {
 		found = s.nextBlock(head, now)
-		err = s.keepHistory()
+		err = s.keepHistory(head)
 	}
 	s.wake = s.asker.end()
 	return found, s.wake, err
@@ -264,7 +262,7 @@ func (s *Sync) nextBlock(head *ledger.Head, now time.Duration) Found {
 		block := got.message.Block
 		body, fits := wire.ExpandBody(block.Body, &block.Header.Header)
 		if block.Header.Header.Height != height || !fits ||
-			doubts && block.Header.Certificate.Block != linked || s.verify(block.Header, head.NextSigners) != nil {
+			doubts && block.Header.Certificate.Block != linked || block.Header.Verify(head.Domain, head.NextSigners) != nil {
 			s.asker.reject(got)
 			continue
 		}

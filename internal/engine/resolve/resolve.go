@@ -15,7 +15,6 @@
 package resolve
 
 import (
-	"cmp"
 	"time"
 
 	"harbor/chain"
@@ -56,8 +55,6 @@ type Search struct {
 	// coming. The next of those may go at copyAt.
 	asks, copies int
 	copyAt       time.Duration
-	// blankAt is when a block that a vote has chosen is taken without its certificate. It is 0 until that vote is known.
-	blankAt time.Duration
 }
 
 // Open begins the search of a height.
@@ -90,9 +87,6 @@ func (s *Search) Advance(alarm *pace.Alarm) Found {
 		return Found{}
 	}
 	if found := s.fromLog(); found.InLog {
-		return found
-	}
-	if found := s.byVote(alarm); found.Header != nil {
 		return found
 	}
 	if s.asks >= asksInVain && (h.Behind || h.Signed(chain.KindSkip)) && !h.HasProposedBlock() && alarm.Reached(h.RoundStart()+max(s.Pace.Period(), longestWait/2)) {
@@ -174,19 +168,6 @@ func (s *Search) fromLog() (found Found) {
 	if record, err := s.Blocks.Record(h.Number); err == nil && record.Header.Parent == h.Parent.Hash {
 		found.Header = &chain.CertifiedHeader{Header: record.Header, Certificate: record.Certificate}
 		found.Block, found.InLog = &chain.Block{Header: record.Header, Body: record.Body}, true
-	}
-	return found
-}
-
-// byVote returns the block at which a vote has ended the ledger, if the node holds it. Peers first get time to bring a certificate.
-func (s *Search) byVote(alarm *pace.Alarm) (found Found) {
-	h, end := s.height, s.Sync.VotedEnd()
-	block := h.Blocks[end.Hash]
-	if end.Height != h.Number || block == nil || h.Final() != nil {
-		return found
-	}
-	if s.blankAt = cmp.Or(s.blankAt, alarm.Now+pace.StalledAfter); alarm.Reached(s.blankAt) {
-		found.Header, found.Block = &chain.CertifiedHeader{Header: block.Header, Certificate: chain.BlankCertificate(&block.Header)}, block
 	}
 	return found
 }

@@ -34,15 +34,15 @@ type fetch struct {
 func (f *fetch) isPromising() bool { return f.lacksBlock && f.tries <= 2 }
 
 // wanted returns the block that votes have named and the node needs, or a zero hash: the final one, the one that the next
-// leader has seen committed, a pending lock's, or the lock's if that is to be proposed again or may become a retired ledger's last.
-func wanted(h *height.Height, isRetired bool) (hash chain.Hash) {
+// leader has seen committed, a pending lock's, or the lock's if that is to be proposed again.
+func wanted(h *height.Height) (hash chain.Hash) {
 	proposal := h.Round.Block.Proposal()
 	switch final, pending, lock := h.Final(), h.PendingLock(), h.Lock(); {
 	case final != nil:
 		return final.Block
 	case pending != nil:
 		return pending.Block
-	case lock != nil && (isRetired || h.Leads() || proposal != nil && proposal.Lock != nil) && !h.Holds(lock.Block):
+	case lock != nil && (h.Leads() || proposal != nil && proposal.Lock != nil) && !h.Holds(lock.Block):
 		return lock.Block
 	default:
 		return h.Committed.Block
@@ -52,7 +52,7 @@ func wanted(h *height.Height, isRetired bool) (hash chain.Hash) {
 // byHash asks for the block that is wanted, one peer after another and ever more slowly. It reports whether it did.
 func (s *Search) byHash(alarm *pace.Alarm) bool {
 	h, f := s.height, &s.fetch
-	hash := wanted(h, s.Seat.Retired())
+	hash := wanted(h)
 	if hash == (chain.Hash{}) {
 		f.lacksBlock = false
 		return false

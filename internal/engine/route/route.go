@@ -111,10 +111,7 @@ func (r *Router) Publish(h *height.Height, certificate *chain.Certificate) {
 }
 
 func (r *Router) sendCertificate(to peerset.Audience, certificate *chain.Certificate) {
-	// A peer would take a blank one for a forgery.
-	if !certificate.IsBlank() {
-		r.Out.Send(outbox.Vote, to, &wire.Message{Certificate: certificate})
-	}
+	r.Out.Send(outbox.Vote, to, &wire.Message{Certificate: certificate})
 }
 
 func sizeOf(certificate *chain.Certificate) int {

@@ -81,7 +81,7 @@ func (w *Watcher) OnStatus(h *height.Height, p *peerset.Peer, status *wire.Statu
 		}
 	}
 	p.Claimed, p.Rules, p.Current = max(p.Claimed, status.Position.Height), status.Rules, status.Current
-	if p.StatusAt, p.LockedAt, p.LockRank = w.Uptime(), 0, status.Locked; status.Locked > 0 {
+	if p.StatusAt, p.LockedAt = w.Uptime(), 0; status.Locked > 0 {
 		p.LockedAt = status.Position.Height
 	}
 	// No Lost precedes a question, so it vouches for nothing.

@@ -165,7 +165,7 @@ func (v *Voter) AddBlock(h *height.Height, block *chain.Block) {
 	}
 }
 
-// Replay takes the block of h from the node's own log, or by the provider's word. That is no news for any peer.
+// Replay takes the block of h from the node's own log. That is no news for any peer.
 func (v *Voter) Replay(h *height.Height, block *chain.Block, commit *chain.Certificate) {
 	h.OnCertificate(commit, v.Uptime())
 	v.AddBlock(h, block)

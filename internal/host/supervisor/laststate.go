@@ -180,11 +180,11 @@ func KeepLastState(ctx context.Context, h home.Home, url string, genesis *chain.
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	profile, err := profileFor(brief, h, own, url, status.Height)
+	checkpoint, err := checkpointAt(brief, own, status.Height)
 	if err != nil {
 		return err
 	}
-	c, err := client.New(*profile, client.Options{})
+	c, err := client.New(client.Profile{Network: genesis.Network, Checkpoint: checkpoint, Providers: []string{url}}, client.Options{})
 	if err != nil {
 		return err
 	}
@@ -193,25 +193,21 @@ func KeepLastState(ctx context.Context, h home.Home, url string, genesis *chain.
 	return err
 }
 
-// profileFor takes a node's word for who signed one of its blocks. Only the provider can vouch for one without signatures.
-func profileFor(ctx context.Context, h home.Home, own harborv1.LedgerServiceClient, url string, height uint64) (*client.Profile, error) {
+// checkpointAt takes a node's word for who signed one of its blocks.
+func checkpointAt(ctx context.Context, own harborv1.LedgerServiceClient, height uint64) (light.Checkpoint, error) {
 	block, err := own.GetHeader(ctx, &harborv1.GetHeaderRequest{Height: height})
 	if err != nil {
-		return nil, err
+		return light.Checkpoint{}, err
 	}
 	certified, err := api.ParseCertifiedHeader(block.Block)
 	if err != nil {
-		return nil, err
-	}
-	if certified.Certificate.IsBlank() {
-		return h.Profile()
+		return light.Checkpoint{}, err
 	}
 	signers, err := own.GetValidators(ctx, &harborv1.GetValidatorsRequest{Height: height})
 	if err != nil {
-		return nil, err
+		return light.Checkpoint{}, err
 	}
 	set, err := api.ParseSet(signers.Validators)
 	header := &certified.Header
-	checkpoint := light.Checkpoint{Network: header.Network, ProviderHeight: header.ProviderHeight, Time: header.Time, Set: set}
-	return &client.Profile{Network: header.Network, Checkpoint: checkpoint, Providers: []string{url}}, err
+	return light.Checkpoint{Network: header.Network, ProviderHeight: header.ProviderHeight, Time: header.Time, Set: set}, err
 }

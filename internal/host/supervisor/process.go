@@ -27,8 +27,6 @@ type order struct {
 	Reached uint64 `json:"reached,omitempty"`
 	// Ended means that the provider has recorded that block as the last.
 	Ended bool `json:"ended,omitempty"`
-	// Voted is its hash, if a vote has chosen it.
-	Voted chain.Hash `json:"voted,omitzero"`
 	// Addresses is where the provider has each validator, by name.
 	Addresses map[string]string `json:"addresses,omitempty"`
 	// Lodgers are the retired ledgers that had this one's slot.
@@ -62,7 +60,7 @@ func (o *order) retirement() *node.Retirement {
 	if !o.Retired {
 		return nil
 	}
-	return &node.Retirement{Reached: o.Reached, Ended: o.Ended, Voted: o.Voted}
+	return &node.Retirement{Reached: o.Reached, Ended: o.Ended}
 }
 
 // A notice goes from a node to its supervisor.

@@ -45,7 +45,7 @@ func (r *retirement) save(h home.Home) error {
 // tell adds to an order what the ledger's node is to know.
 func (r *retirement) tell(o *order) {
 	if o.Retired, o.Reached, o.Ended = true, r.ReportedHeight, r.End != nil; o.Ended {
-		o.Reached, o.Voted = r.End.Height, r.End.Voted()
+		o.Reached = r.End.Height
 	}
 }
 

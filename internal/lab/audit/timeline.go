@@ -65,9 +65,6 @@ func (t *timeline) certified(c *chain.CertifiedHeader) (*chain.Set, error) {
 	if c.Header.Signers != m.set.Hash() {
 		return nil, fmt.Errorf("the header's signers are not the stake after provider block %d", c.Header.ProviderHeight)
 	}
-	if ledger := t.consumers[c.Header.Ledger]; ledger != nil && c.Certificate.IsBlank() && ledger.lineage.End.Voted() == c.Header.Hash() {
-		return m.set, nil
-	}
 	return m.set, checkCommit(c.Header.Domain, m.set, &c.Certificate, c.Header.Height, c.Header.Hash())
 }
 

@@ -25,8 +25,6 @@ type Status struct {
 	WrongKey bool
 	// Closings are this validator's signatures that a retired ledger ends at Height.
 	Closings []chain.Closing
-	// Locked is the block after Height, if a vote could end a retired ledger there.
-	Locked *chain.Header
 }
 
 // ErrUndone means that the node's state is that of a block which a vote or a takeover has given up.

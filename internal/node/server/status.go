@@ -7,7 +7,6 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
-	"harbor/codec"
 	"harbor/internal/crosschain/provider/ledgers"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
@@ -40,9 +39,6 @@ func (s *service) GetStatus(_ context.Context, request *harborv1.GetStatusReques
 	}
 	for _, closing := range status.Closings {
 		response.Node.Closings = append(response.Node.Closings, &harborv1.Closing{Key: closing.Key.String(), Signature: closing.Signature[:]})
-	}
-	if status.Locked != nil {
-		response.Node.LockedHeader = codec.Encode(status.Locked)
 	}
 	if head.Retiring {
 		response.RetireAtMs = uint64(head.RetireAt)

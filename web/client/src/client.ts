@@ -1,5 +1,5 @@
 import { type AskLedger, locateTransfer, type Transfer, type TransferStatus } from "./application/transfers.js";
-import { checkParts, isBlank, verifyCertificate } from "./chain/header.js";
+import { verifyCertificate } from "./chain/header.js";
 import { parseDistinct } from "./chain/json.js";
 import { parsePeriod } from "./chain/time.js";
 import { UndecidedError, UnreachableError } from "./errors.js";
@@ -74,8 +74,7 @@ export class Client {
   async verifyReceipt(value: unknown, { signal, offline }: Cancellable & { offline?: boolean } = {}): Promise<Receipt> {
     const { receipt, signed } = openReceipt(typeof value === "string" ? parseDistinct(value) : value);
     // Junk is refused before any node is asked.
-    const check = isBlank(signed.certificate) ? checkParts : verifyCertificate;
-    check({ network: this.#profile.network, ledger_id: signed.header.ledger_id }, signed);
+    verifyCertificate({ network: this.#profile.network, ledger_id: signed.header.ledger_id }, signed);
     if (!offline) await this.#directory.catchUp(signal);
     const entry = await this.#catalog.byId(signed.header.ledger_id, signal);
     const { name, nodes, history } = entry;

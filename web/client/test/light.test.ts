@@ -216,31 +216,9 @@ test("only a proof of the provider's standing shows that a replaced set has not 
 
 test("a header that its ledger links to a newer one needs no provider", async () => {
   const trust = new Trust(checkpointAt(12), 0, new Nodes("provider", [], {}));
-  const guarantor = { isLiable: noProvider, tipOf: noProvider, votedEndOf: noProvider, renewCheckpoint: noProvider };
+  const guarantor = { isLiable: noProvider, tipOf: noProvider, renewCheckpoint: noProvider };
   const byFounders = certify(0, { provider_height: 2 });
   await trust.verify({ ...consumer, guarantor }, byFounders, async <T>() => byFounders.certificate.block as T);
-});
-
-test("a header without signatures is believed only where a vote has ended its ledger", async () => {
-  const strip = (signed: SignedHeader) => ({
-    ...signed,
-    certificate: { ...signed.certificate, signers: "", signatures: [] },
-  });
-  const [last, other] = [strip(certify(0, {})), strip(certify(0, { height: 6 }))];
-  const verify = (signed: SignedHeader, voted?: string) => {
-    const guarantor = {
-      isLiable: async () => true,
-      tipOf: async () => ({ height: signed.header.height, hash: signed.certificate.block }),
-      votedEndOf: async () => voted,
-      renewCheckpoint: noProvider,
-    };
-    const trust = new Trust(checkpointAt(0), 0, new Nodes("provider", [], {}));
-    return trust.verify({ ...consumer, guarantor }, signed, async <T>() => signed.certificate.block as T);
-  };
-  await verify(last, last.certificate.block);
-  await assert.rejects(verify(last), /no signatures/);
-  await assert.rejects(verify(other, last.certificate.block), /no signatures/);
-  await assert.rejects(verify({ ...last, header: other.header }, last.certificate.block), /does not commit/);
 });
 
 test("a node of the provider that sends headers of a made-up set loses its turn", async () => {

@@ -33,14 +33,6 @@ type End struct {
 	At uint64 `json:"provider_height"`
 }
 
-// Voted returns the block's hash if a vote chose it, and else zero. Such a block is final even without a certificate.
-func (e *End) Voted() chain.Hash {
-	if e == nil || e.By != ByVote {
-		return chain.Hash{}
-	}
-	return e.Hash
-}
-
 // These are kept from chain.ProvenRules on.
 var (
 	ends = app.NewMap[chain.LedgerID, End]("end")

@@ -32,8 +32,6 @@ type Conduct struct {
 	Refusal *engine.Refusal
 	// Closes names the validator with whose key the node closes the ledger at its head.
 	Closes string
-	// Locked is the next block, at which it says that a vote could end the ledger.
-	Locked *chain.Header
 	// Wanted and Evidence are what a relay is told.
 	Wanted   bool
 	Evidence []*chain.Evidence
@@ -179,7 +177,6 @@ func (n *Node) Status() server.Status {
 	defer n.mu.Unlock()
 	halted := n.conduct.Refusal != nil && n.conduct.Refusal.Code == engine.RefusedHalted
 	status := server.Status{Status: engine.Status{Height: n.head.Height, Time: n.head.Time, CaughtUp: !n.conduct.CatchingUp, Stranded: n.conduct.Stranded, Halted: halted, PoolTxs: len(n.pool)}}
-	status.Locked = n.conduct.Locked
 	if status.Validator = n.conduct.Closes; status.Validator != "" {
 		key := ledgertest.SigningKey(status.Validator)
 		status.Closings = []chain.Closing{{Key: key.Public(), Signature: key.Sign(chain.ClosingDigest(n.head.Domain, n.head.Hash))}}

@@ -84,13 +84,9 @@ export function claimedSigners({ certificate, signers }: SignedHeader): Validato
   return claimed;
 }
 
-/** A blank certificate goes with a retired ledger's last block, if a vote has chosen one whose commits were lost. */
-export function isBlank({ round, signers, signatures }: Certificate): boolean {
-  return round === 0 && signers === "" && signatures.length === 0;
-}
-
-/** Checks that a header, its certificate and its set belong together. That takes no signature, and proves nothing. */
-export function checkParts(domain: Domain, { header, certificate, signers }: SignedHeader): void {
+/** Checks that a quorum of the set that a header names committed it. Whether that set deserves trust is for light.ts. */
+export function verifyCertificate(domain: Domain, signed: SignedHeader): void {
+  const { header, certificate, signers } = signed;
   if (header.version !== formatVersion) throw new Error(`the header has the unknown format version ${header.version}`);
   if (header.network !== domain.network || header.ledger_id !== domain.ledger_id) {
     throw new Error("the header belongs to another ledger or network");
@@ -103,12 +99,6 @@ export function checkParts(domain: Domain, { header, certificate, signers }: Sig
   ) {
     throw new Error("the certificate does not commit this header");
   }
-}
-
-/** Checks that a quorum of the set that a header names committed it. Whether that set deserves trust is for light.ts. */
-export function verifyCertificate(domain: Domain, signed: SignedHeader): void {
-  const { certificate, signers } = signed;
-  checkParts(domain, signed);
   const claimed = claimedSigners(signed);
   if (!signers.isQuorum(claimed.reduce((sum, member) => sum + member.power, 0))) {
     throw new Error("the certificate's signers are no quorum");

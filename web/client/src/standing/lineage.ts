@@ -21,8 +21,6 @@ export interface LedgerRecord {
   end?: { height: number; hash?: string };
   /** A quorum has signed that no block follows `end`. A vote or a takeover only gives such blocks up. */
   isClosed?: boolean;
-  /** A vote has chosen `end`. */
-  isVoted?: boolean;
   successor?: number;
 }
 
@@ -58,7 +56,7 @@ function endOf(state: ProvenState, id: number, currency: number): Partial<Ledger
   const end = state.rules >= provenRules && state.get("a/end", id, readEnd);
   if (end) {
     const last = { height: Number(end.Height), ...(/[^0]/.test(end.Hash) && { hash: end.Hash }) };
-    return { successor, end: last, isClosed: end.By === "closings", isVoted: end.By === "vote" };
+    return { successor, end: last, isClosed: end.By === "closings" };
   }
   // Under earlier rules only a takeover says where a ledger ended, and under version 2 not even that.
   const height = successor && state.get("a/handover", successor, (r) => r.uint());

@@ -77,11 +77,6 @@ export class Provider implements Guarantor {
     }, signal);
   }
 
-  async votedEndOf(id: number, signal?: AbortSignal): Promise<string | undefined> {
-    const { record } = await this.source.nodes.ask((attempt) => this.#readAt(attempt, { id }), signal);
-    return record?.isVoted ? record.end?.hash : undefined;
-  }
-
   async renewCheckpoint(signal?: AbortSignal): Promise<void> {
     const everyMs = Math.min(renewEveryMs, this.source.history.trust.trustForMs / 8);
     if (this.#renewed && this.#renewed.ageMs < everyMs) return;

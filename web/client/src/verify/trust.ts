@@ -1,4 +1,4 @@
-import { checkParts, type Domain, isBlank, type SignedHeader, verifyCertificate } from "../chain/header.js";
+import { type Domain, type SignedHeader, verifyCertificate } from "../chain/header.js";
 import { ValidatorSet } from "../chain/set.js";
 import { parseTime } from "../chain/time.js";
 import { CheckpointTooOldError, UnreachableError } from "../errors.js";
@@ -22,8 +22,6 @@ export interface Guarantor {
   isLiable(madeAt: number, signal?: AbortSignal): Promise<boolean>;
   /** Returns the consumer's highest block that the provider has recorded, which stands whoever holds the stake. */
   tipOf(ledgerId: number, signal?: AbortSignal): Promise<Link | undefined>;
-  /** Returns the hash of the block at which a vote has ended a consumer. That block needs no certificate. */
-  votedEndOf(ledgerId: number, signal?: AbortSignal): Promise<string | undefined>;
   /** Keeps the checkpoint young for a client that reads only a quiet consumer, whose headers seldom date it. */
   renewCheckpoint(signal?: AbortSignal): Promise<void>;
 }
@@ -136,12 +134,6 @@ export class Trust {
   /** Moves the checkpoint up to a header. It reports false if the header's signers are from before the checkpoint's. */
   async #advance({ domain, guarantor }: Subject, signed: SignedHeader, signal?: AbortSignal): Promise<boolean> {
     if (this.#isOlderThan(this.trustForMs)) throw new CheckpointTooOldError();
-    if (isBlank(signed.certificate)) {
-      checkParts(domain, signed);
-      // A link or a tip would not do: a node could then strip any block, and leave its receipts unable to verify offline.
-      if ((await guarantor?.votedEndOf(domain.ledger_id, signal)) === signed.certificate.block) return true;
-      throw new Error("the header has no signatures, and no vote has ended its ledger there");
-    }
     try {
       const next = await this.#withProvider(
         (fetch) => advance(this.#checkpoint, domain.ledger_id, signed, fetch),
