@@ -33,4 +33,7 @@ func TestSignRefusesABuiltInOperationThatTheLedgerReadsInAnotherOrder(t *testing
 	require.NoError(t, sign(pay(bob, 1)...))
 	require.ErrorIs(t, sign(builtIn), client.ErrOtherForm)
 	require.ErrorIs(t, sign(append(pay(bob, 1), builtIn)...), client.ErrOtherForm)
+	receipts, err := quill.SendSeries(t.Context(), ledgertest.Key("alice"), []client.Draft{{Operations: pay(bob, 1)}, {Operations: []chain.Operation{builtIn}}})
+	require.ErrorIs(t, err, client.ErrOtherForm)
+	require.Empty(t, receipts)
 }

@@ -56,6 +56,9 @@ func (l *Ledger) SendSeries(ctx context.Context, key Signer, drafts []Draft) ([]
 		}
 	}
 	prices, err := l.PricedStatus(ctx)
+	for i := 0; err == nil && i < len(drafts); i++ {
+		err = l.checkForms(ctx, prices.Terms.Application, drafts[i].Operations)
+	}
 	if err != nil {
 		return nil, &SeriesError{Err: l.blameRetirement(ctx, err)}
 	}

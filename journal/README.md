@@ -456,6 +456,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [merge-moves-profile-back](bug-merge-moves-profile-back.md), [merge-undoes-fresh-network-file](bug-merge-undoes-fresh-network-file.md), [short-runs-never-follow](bug-short-runs-never-follow.md),
   [ts-client-keeps-its-urls](bug-ts-client-keeps-its-urls.md), [ts-dies-of-published-address](bug-ts-dies-of-published-address.md), [ts-profile-loses-ports-and-currency](bug-ts-profile-loses-ports-and-currency.md)
 - **Batches that paid twice, stuck or misreported:**
+  [batch-repeats-old-failure](bug-batch-repeats-old-failure.md),
   [batch-cut-copy-pays-twice](bug-batch-cut-copy-pays-twice.md), [batch-ignores-fee-credit](bug-batch-ignores-fee-credit.md), [batch-ignores-first-state-takeover](bug-batch-ignores-first-state-takeover.md),
   [batch-linked-folder-pays-twice](bug-batch-linked-folder-pays-twice.md), [batch-lists-unchecked-rows-as-paid](bug-batch-lists-unchecked-rows-as-paid.md), [batch-lost-journal-pays-twice](bug-batch-lost-journal-pays-twice.md),
   [batch-pays-twice-on-copy](bug-batch-pays-twice-on-copy.md), [batch-pays-twice-on-guessed-asset](bug-batch-pays-twice-on-guessed-asset.md), [batch-refused-row-blocks-rest](bug-batch-refused-row-blocks-rest.md),

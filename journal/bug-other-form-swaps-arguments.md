@@ -29,4 +29,6 @@ Sessions could be made to allow it. But a signer must still know the ledger's ru
 Signers that guess differently also make different transactions of one row of a batch, and two homes pay a row once only because theirs are equal. That last point is reasoned, and was not run.
 Once no ledger is left on version 5, every signer could add it.
 
+An independent tester (a model) then found that `SendSeries` signs by another path. It now checks every draft before it sends the first. By reading, Go still does not look inside a proposal.
+
 **Tests.** `TestSignRefusesABuiltInOperationThatTheLedgerReadsInAnotherOrder` failed before. The check also held on real processes, with a module whose `sell` takes the price first. `TestALedgerRunsNoArgumentsThatWereWrittenForAnotherForm` is expected to fail.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"harbor/chain"
@@ -27,16 +28,31 @@ const (
 // With a lifetime that is shorter than a window, the run signs only in that last part of each.
 func (b *Batch) UseWindows(lifetime time.Duration) func(*Payment) chain.Guard {
 	b.usesWindows, b.lifetime = true, lifetime
-	// With the name, another file's row is another payment.
-	first := crc32.ChecksumIEEE([]byte(b.Name))
 	return func(p *Payment) chain.Guard {
-		guard := chain.Guard{Expiry: b.windowEnd(), Salt: first + uint32(p.place)}
-		// It has failed in this window, and a ledger takes no id twice.
-		if p.ID.Expiry() == guard.Expiry && p.ledger == b.searched.reader.ledger.Domain().Ledger {
-			guard.Salt = p.newest.Guard.Salt + chain.SaltsPerTry
-		}
+		guard, _ := b.nextGuard(p)
 		return guard
 	}
+}
+
+// nextGuard also reports whether the row's salts for this window have come round to its first again.
+func (b *Batch) nextGuard(p *Payment) (_ chain.Guard, isUsed bool) {
+	// With the name, another file's row is another payment.
+	first := crc32.ChecksumIEEE([]byte(b.Name)) + uint32(p.place)
+	guard := chain.Guard{Expiry: b.windowEnd(), Salt: first}
+	// It has failed in this window, and a ledger takes no id twice.
+	if p.ID.Expiry() == guard.Expiry && p.ledger == b.searched.reader.ledger.Domain().Ledger {
+		guard.Salt = p.newest.Guard.Salt + chain.SaltsPerTry
+		isUsed = guard.Salt == first
+	}
+	return guard, isUsed
+}
+
+func (b *Batch) lacksTry(p *Payment) bool {
+	if p.MayBePaid() {
+		return false
+	}
+	_, isUsed := b.nextGuard(p)
+	return isUsed
 }
 
 // windowEnd is that of the window which the search has reached.
@@ -52,7 +68,7 @@ func (b *Batch) enterWindow(ctx context.Context, hasExpired bool) error {
 			return err
 		}
 	}
-	if left := b.timeLeft(); left < leastLeft {
+	if left := b.timeLeft(); left < leastLeft || slices.ContainsFunc(b.Payments, b.lacksTry) {
 		if err := b.awaitNextWindow(ctx, left); err != nil {
 			return err
 		}

@@ -86,6 +86,21 @@ func TestARowThatHasFailedGetsAnotherTransactionInTheSameWindow(t *testing.T) {
 	require.Equal(t, failed.Expiry(), next.ID.Expiry())
 }
 
+func TestARowThatHasUsedUpItsTriesWaitsForTheNextWindow(t *testing.T) {
+	n, quill := quillInAWindow(t)
+	b, sign := searchedBatch(t, toBob(n.Checkpoint().Network, 1), quill)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for p, try := b.Payments[0], 0; try < 1<<32/chain.SaltsPerTry; try++ {
+		b.searched.at = time.Now()
+		require.NoError(t, b.enterWindow(ended, false))
+		require.NoError(t, b.prepare(b.due(), sign))
+		p.open, p.Status = nil, api.StatusFailed
+	}
+	b.searched.at = time.Now()
+	require.ErrorIs(t, b.enterWindow(ended, false), context.Canceled)
+}
+
 // paySecond pays a batch that another home has paid since its search. It must finish, unless its window has ended meanwhile.
 func paySecond(t *testing.T, b *Batch, ledger *client.Ledger, sign func(*Payment) (*chain.Tx, error)) (hasFinished bool) {
 	windowEnds := time.Now().Add(b.timeLeft())
