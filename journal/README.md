@@ -524,7 +524,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [fund-takes-applications-keyless-account](bug-fund-takes-applications-keyless-account.md), [old-program-verifies-wrong-answer](bug-old-program-verifies-wrong-answer.md), [pay-since-breaks-provider](bug-pay-since-breaks-provider.md),
   [twin-collections-unnoticed](bug-twin-collections-unnoticed.md)
 - **Modules and arguments:**
-  [long-set-up-never-previews](bug-long-set-up-never-previews.md), [runaway-undoes-set-up](bug-runaway-undoes-set-up.md),
+  [long-set-up-never-previews](bug-long-set-up-never-previews.md), [looping-previews-block-set-up](bug-looping-previews-block-set-up.md), [runaway-undoes-set-up](bug-runaway-undoes-set-up.md),
   [lazy-table-refused-for-ever](bug-lazy-table-refused-for-ever.md), [slow-handler-passes-trial](bug-slow-handler-passes-trial.md),
   [busy-node-repeats-crashing-trial](bug-busy-node-repeats-crashing-trial.md),
   [module-named-guard-outgrows-limit](bug-module-named-guard-outgrows-limit.md),

@@ -40,7 +40,7 @@ type overtime struct {
 	failed chain.TxID
 }
 
-// A straggler is one call in overtime. A preview has no transaction or sender, since it gets no verdict.
+// A straggler is one call in overtime. A preview has no transaction, since it gets no verdict.
 type straggler struct {
 	tx     chain.TxID
 	sender chain.Address

@@ -65,7 +65,7 @@ func (p *Pool) ask(c call, state app.Reader) ([]byte, error) {
 	}
 	answer, err := p.askChild(child, p.idle, c, state)
 	if errors.Is(err, ledger.ErrOvertime) {
-		p.previewsOvertime.begin(&straggler{child: child})
+		p.previewsOvertime.begin(previewOverrunIn(child, c))
 	}
 	return answer, err
 }

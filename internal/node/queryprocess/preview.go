@@ -40,6 +40,15 @@ func (p *Pool) Preview(rules ledger.Rules, state app.Reader, setting ledger.Sett
 	return response, proto.Unmarshal(answer, response)
 }
 
+// previewOverrunIn names the sender, since the overtime would otherwise take all previews for one sender's, and let none yield.
+func previewOverrunIn(child *process, c call) *straggler {
+	s := &straggler{child: child}
+	if tx, err := chain.ParseTx(c.Setting.Moment.Network, c.Request); err == nil {
+		s.sender = tx.Sender
+	}
+	return s
+}
+
 func forecast(rules ledger.Rules, state app.Reader, setting ledger.Setting, raw []byte) *harborv1.SimulateResponse {
 	response := new(harborv1.SimulateResponse)
 	var f *ledger.Forecast

@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -191,6 +192,26 @@ func TestASetUpThatOutlastsAPreviewServesLaterOnes(t *testing.T) {
 		response, err := f.Preview(ledger.Rules{Application: maze}, draft, setting, tx.Raw)
 		return err == nil && response.Refusal == ""
 	}, 3*time.Minute, 100*time.Millisecond)
+}
+
+func TestOneSendersLoopingPreviewsLeaveRoomForAnothersSetUp(t *testing.T) {
+	o := &newFixture(t).previewsOvertime
+	o.sendersWait = -1
+	// overrun reports whether a preview gets a place. A child that has no call is as silent as one that loops or sets itself up.
+	overrun := func(sender string) bool {
+		_, setting, tx := walkInto(t, sender, "none")
+		child, err := start()
+		require.NoError(t, err)
+		s := previewOverrunIn(child, call{Request: tx.Raw, Setting: setting})
+		o.begin(s)
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		return slices.Contains(o.stragglers, s)
+	}
+	require.True(t, overrun("bob"))
+	require.True(t, overrun("bob"))
+	require.True(t, overrun("alice"))
+	require.False(t, overrun("alice"), "her next try has undone her set-up")
 }
 
 func BenchmarkARehearsal(b *testing.B) {
