@@ -6,7 +6,7 @@
 
 **Cause.** A leader sets aside the amounts of the first 60, in case they succeed. That leaves next to nothing for the fees of more, and so it goes in each block.
 
-**Fix.** A leader cannot know that bids will fail until it has run some. So once a sender's transaction has failed, leaders count only the fees of its others, through the next turn. A node's first acceptance still demands room for the amount.
+**Fix.** A leader cannot know that bids will fail until it has run some. So once a sender's transaction has failed, leaders count only the fees of its others, through the next turn. A node's first acceptance still demands room for the amount. Transactions that succeed and spend nothing [can still expire](bug-unspent-amounts-expire.md).
 
 On four real validators, a node accepted 4,000 that each pay 49 and then fail. Before the fix, 882 expired after 50 s. With it, one block saved 80 and the next all the rest.
 

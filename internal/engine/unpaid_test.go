@@ -15,6 +15,7 @@ import (
 	"harbor/internal/crosschain/consumer"
 	"harbor/internal/engine"
 	"harbor/internal/genesis/firststate"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
@@ -216,12 +217,16 @@ func TestAnAcceptedPaymentIsSavedThoughItsSenderHasSinceSpentElsewhere(t *testin
 
 // outbid has a node accept bids that are all covered, while their sender spends all but some funds through the leader of block 4.
 func outbid(t *testing.T, count int, amount, left uint64) (c *cluster, entry *member) {
+	return outspend(t, count, bid.With(offer{amount}), left)
+}
+
+func outspend(t *testing.T, count int, accepted chain.Operation, left uint64) (c *cluster, entry *member) {
 	const funds = 1 << 30
 	c = newFeeCluster(t, funds)
 	entry = c.anyBut(c.leaderAt(4))
 	c.loses = func(l letter, m *wire.Message) bool { return l.from == entry.index && m.Forward != nil }
 	c.leaderAt(4).take(c.signedBy(0, 1, paying(funds-1-left))...)
-	entry.take(c.signedBy(0, count, bid.With(offer{amount}))...)
+	entry.take(c.signedBy(0, count, accepted)...)
 	require.Equal(t, 1, c.txsIn(4))
 	c.loses = nil
 	return c, entry
@@ -254,4 +259,17 @@ func TestAcceptedBidsAreSavedThoughTheFundsBarelyPayTheirFees(t *testing.T) {
 		saved += c.txsIn(height)
 	}
 	require.Equal(t, count, saved)
+}
+
+func TestAcceptedPaymentsToOneselfAreSavedThoughTheFundsBarelyPayTheirFees(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs 6,000 transactions for 60 blocks")
+	}
+	const count = 6000
+	c, _ := outspend(t, count, payments.Pay.With(payments.Payment{To: ledgertest.Address("0"), Amount: 49}), count)
+	saved := 0
+	for height := uint64(5); height <= 66; height++ {
+		saved += c.txsIn(height)
+	}
+	knownbug.Expect(t, "unspent-amounts-expire", func(t require.TestingT) { require.Equal(t, count, saved) })
 }

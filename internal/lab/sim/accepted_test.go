@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -169,4 +170,46 @@ func TestAQuietLedgerWhoseLinksHaveSlowedSavesWhatItAcceptsOfABurst(t *testing.T
 		}
 	}
 	knownbug.Expect(t, "stale-uplink-expires-accepted", func(t require.TestingT) { require.Zero(t, lapsed) })
+}
+
+func TestALedgerOnVeryThinUplinksSavesTheShortLivesThatItAccepts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes a second")
+	}
+	t.Parallel()
+	x := DefaultExam()
+	x.Validators, x.Scale, x.Rate, x.UplinkMbit, x.RoundTripsMs = 4, 1, 1, 1, []int{2, 2, 2}
+	var taken []*order
+	x.beside = func(l *load) {
+		w, c := l.world, l.ledgers[0].chronicle
+		// No exam can ask for half a Mbit/s.
+		for _, v := range w.validators {
+			v.machine.uplink.restrict(0.5, 0)
+		}
+		w.every(time.Second/5, func() {
+			if w.now < measuringStart || w.now > measuringStart+10*time.Second {
+				return
+			}
+			for _, n := range c.nodes {
+				o := w.sign(c, users[0], "", 20*chain.Second, w.pay(), filler(15_800))
+				n.process.takeAtCost([]*order{o}, false, func(answers []engine.Admission) {
+					if answers[0].Err == nil {
+						taken = append(taken, o)
+					}
+				})
+			}
+		})
+	}
+	hasLapsed := false
+	for x.Seed = 1; x.Seed <= 12 && !hasLapsed; x.Seed++ {
+		taken = nil
+		if _, err := x.play(t.Context(), must(schedule.Parse("phase thin 40s")), nil); err != nil {
+			// That is another open bug, and ends the run early.
+			require.ErrorContains(t, err, "blocks with room have passed it by")
+			continue
+		}
+		require.NotEmpty(t, taken)
+		hasLapsed = slices.ContainsFunc(taken, func(o *order) bool { return o.ledger.savedAt[o.ID] == 0 })
+	}
+	knownbug.Expect(t, "short-lives-expire-on-thin-links", func(t require.TestingT) { require.False(t, hasLapsed) })
 }
