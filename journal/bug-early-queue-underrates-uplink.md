@@ -20,6 +20,7 @@ After 52 real validators behind 7.4 Mbit/s had all restarted, 46 padded trials u
 | Without it, three runs | 0 to 42% | About 4 s |
 
 By reading, the trial ended at the least padding, whose delay is too short to count as a queue. That set no limit, yet no other trial followed. We had expected only a rough first rate, and had run no network that wide.
+Later runs without the change lost as much, by [a like fault with a fix of its own](bug-far-region-never-times-uplink.md). The change was not tried again on top of that fix.
 
 **Not shown.** We suspected this of adding about 24 ms to the calm p99 among 150 validators. On four cores, 6 of 120 and 24 of 180 real nodes did stop their padding for an early queue. But none of those trials set a limit, so that guess is unconfirmed.
 One other node held a limit of 0.2 MB/s, probably since a single late trial ends the widening.

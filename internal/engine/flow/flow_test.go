@@ -29,10 +29,13 @@ type rig struct {
 }
 
 // A network has its peers ever farther away.
-type network struct{ peerset.Network }
+type network struct {
+	peerset.Network
+	nearest time.Duration
+}
 
-func (*network) RoundTrip(id peer.ID) time.Duration {
-	return time.Duration(id[0]) * 20 * time.Millisecond
+func (n *network) RoundTrip(id peer.ID) time.Duration {
+	return n.nearest + time.Duration(id[0]) * 20 * time.Millisecond
 }
 
 func newRig(t require.TestingT) *rig {

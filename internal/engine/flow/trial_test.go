@@ -104,6 +104,27 @@ func TestAQueueThatHasPassedDoesNotMakeAFastUplinkSeemSlow(t *testing.T) {
 	knownbug.Expect(t, "early-queue-underrates-uplink", func(t require.TestingT) { require.InEpsilon(t, calm, queued, 0.01) })
 }
 
+func TestANodeWhosePeersAreFarFindsItsUplinksRate(t *testing.T) {
+	const trip = 450 * time.Millisecond
+	for _, rate := range []float64{300_000, 1.25 * mega} {
+		r := newRig(t)
+		r.network.nearest = trip
+		r.Pace.SetAnswerTimes(trip, trip)
+		r.Pace.SetAnswerTimes(0, 0)
+		for sentAt := time.Second; sentAt < time.Minute; sentAt += time.Second {
+			r.now = sentAt
+			var sent float64
+			for _, letter := range r.Time(nil) {
+				p := r.Peers.ByID(letter.To[0])
+				sent += float64(len(letter.Message.Probe.Padding))
+				r.now = sentAt + r.Peers.RoundTrip(p) + time.Duration(sent/rate*float64(time.Second))
+				r.OnProbed(p, letter.Message.Probe.Number)
+			}
+		}
+		require.InEpsilon(t, rate, r.uplink.limit, 0.01)
+	}
+}
+
 func TestPaddingGrowsUntilItShowsTheUplinksRate(t *testing.T) {
 	for _, rate := range []float64{500, 5_000, 50_000, 300_000, 2 * mega} {
 		rigs, _ := padOver(t, 1, rate)

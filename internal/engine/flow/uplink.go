@@ -176,12 +176,15 @@ func (u *uplink) conclude(now time.Duration) bool {
 		// The padding of the other probes may still be in the queue.
 		passed += float64(each.padding)
 		if count += each.weight; count >= quickest {
+			isFar := slices.ContainsFunc(u.probes, func(p probe) bool { return p.trip > pace.LongestTrip })
 			u.probes, u.overdue = nil, 0
 			if u.isWidening = u.isBare && !u.isCrowded && u.padding < mostPadding && each.delay < longestPadding/paddingGrowth+2*u.handing; u.isWidening {
 				u.padding *= paddingGrowth
 				return false
 			}
-			u.take(passed/max(each.delay, shortestBusy).Seconds(), each.delay > jitter+2*u.handing)
+			// Great distance passes for a crowd, and the least padding queues on hardly any link. Such a node counts on what it has seen.
+			isCutShort := u.isBare && u.isCrowded && isFar
+			u.take(passed/max(each.delay, shortestBusy).Seconds(), isCutShort || each.delay > jitter+2*u.handing)
 			return true
 		}
 	}
