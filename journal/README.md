@@ -306,7 +306,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [restored-host-lacks-module](bug-restored-host-lacks-module.md),
   [snapshot-after-moved-escapes-r10](bug-snapshot-after-moved-escapes-r10.md)
 - **Quick blocks, and slow links:**
-  [far-region-never-times-uplink](bug-far-region-never-times-uplink.md), [short-lives-expire-on-thin-links](bug-short-lives-expire-on-thin-links.md), [unspent-amounts-expire](bug-unspent-amounts-expire.md),
+  [far-node-times-uplink-late](bug-far-node-times-uplink-late.md), [far-region-never-times-uplink](bug-far-region-never-times-uplink.md), [short-lives-expire-on-thin-links](bug-short-lives-expire-on-thin-links.md), [unspent-amounts-expire](bug-unspent-amounts-expire.md),
   [early-queue-underrates-uplink](bug-early-queue-underrates-uplink.md), [large-backlog-starves-fresh](bug-large-backlog-starves-fresh.md), [large-urgent-never-taken](bug-large-urgent-never-taken.md),
   [burst-across-a-cut-waits](bug-burst-across-a-cut-waits.md), [flood-and-cut-regressions](bug-flood-and-cut-regressions.md), [frozen-named-after-a-minute](bug-frozen-named-after-a-minute.md),
   [stall-amid-stake-move-unreadable](bug-stall-amid-stake-move-unreadable.md), [starved-start-makes-no-block](bug-starved-start-makes-no-block.md),

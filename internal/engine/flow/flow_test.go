@@ -35,7 +35,7 @@ type network struct {
 }
 
 func (n *network) RoundTrip(id peer.ID) time.Duration {
-	return n.nearest + time.Duration(id[0]) * 20 * time.Millisecond
+	return n.nearest + time.Duration(id[0])*20*time.Millisecond
 }
 
 func newRig(t require.TestingT) *rig {

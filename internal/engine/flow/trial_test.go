@@ -125,6 +125,22 @@ func TestANodeWhosePeersAreFarFindsItsUplinksRate(t *testing.T) {
 	}
 }
 
+func TestANodeWhoseAnswersComeFromAfarCountsOnNoUnlimitedUplink(t *testing.T) {
+	const trip = 800 * time.Millisecond
+	r := newRig(t)
+	r.network.nearest = trip
+	r.Pace.SetAnswerTimes(trip, trip)
+	for sentAt := time.Second; sentAt < 10*time.Second; sentAt += time.Second {
+		r.now = sentAt
+		for _, letter := range r.Time(nil) {
+			p := r.Peers.ByID(letter.To[0])
+			r.now = sentAt + r.Peers.RoundTrip(p) + 50*time.Millisecond
+			r.OnProbed(p, letter.Message.Probe.Number)
+		}
+	}
+	knownbug.Expect(t, "far-node-times-uplink-late", func(t require.TestingT) { require.Less(t, r.uplink.limit, float64(mostOffer)) })
+}
+
 func TestPaddingGrowsUntilItShowsTheUplinksRate(t *testing.T) {
 	for _, rate := range []float64{500, 5_000, 50_000, 300_000, 2 * mega} {
 		rigs, _ := padOver(t, 1, rate)
