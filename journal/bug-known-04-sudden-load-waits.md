@@ -82,3 +82,8 @@ Six transactions so missed three blocks, while the same node's later ones were s
 | Both | 3 | 3 | 1.5 s |
 
 Both together pass the test's twelve seeds, but they cure nothing and the worst wait is longer, so neither was kept. Granting credit by the age of a node's queue was not tried: a demand carries no age, and a member could lie about it.
+
+## Seed 30113 fails again
+
+It had passed since [a full ledger saves what it accepts](bug-accepted-expires-after-cut.md). It broke the bound again with a change to retained transfers, which touched nothing in the engine: 10 of 305 were late, and one waited 2,997 ms against 2,303.
+So its passing was probably luck, though that was not traced. `TestTheProbeOfARandomExamKeepsWaits` is expected to fail. It plays that seed first, with the same faults and bound, and then up to eleven more on its network.
