@@ -18,9 +18,12 @@ func (n *Node) recallAccepted() {
 
 // noteAccepted runs without the hold on the engine, so a slow write delays answers and no vote.
 func (n *Node) noteAccepted(admissions []engine.Admission) {
-	ids := make([]chain.TxID, len(admissions))
-	for i, admission := range admissions {
-		ids[i] = admission.ID
+	ids := make([]chain.TxID, 0, len(admissions))
+	for _, admission := range admissions {
+		// One that is saved already needs no record.
+		if admission.Err != nil || n.engine.Pending(admission.ID) {
+			ids = append(ids, admission.ID)
+		}
 	}
 	n.accepted.Note(n.engine.Clients(), ids)
 }

@@ -14,6 +14,8 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"harbor/chain"
 	"harbor/internal/storage/disk"
@@ -25,6 +27,8 @@ const (
 	slackBytes = 256 << 10
 	// mostBytes is more than that makes of a full pool.
 	mostBytes = 64 << 20
+	// patience is how long an answer waits for a disk that may hang.
+	patience = time.Second
 )
 
 // A record is a length, that many bytes, and a checksum. The bytes are a kind and an id, and for kindWaits the transaction.
@@ -45,22 +49,31 @@ type Log struct {
 	folder disk.FS
 	log    *slog.Logger
 
-	mutex sync.Mutex
+	// turn is a lock on the file and the fields below it, for which a caller can stop waiting.
+	turn chan struct{}
 	// file is nil while its content is in doubt, which is at first and after a failure.
-	file         disk.File
-	size, fullAt int64
-	// holds is what the next start would recall.
-	holds               map[chain.TxID]bool
+	file                disk.File
+	size, fullAt        int64
 	isFailing, isClosed bool
+
+	// isBehind means that an answer was given without a turn.
+	isBehind atomic.Bool
+
+	// mutex is never held during a write. The pool is read under it, so nothing is on its way to the file unlisted.
+	mutex sync.Mutex
+	// holds has all that the next start might recall, or is nil if that is unknown. drafted has what a rewrite is adding.
+	holds, drafted map[chain.TxID]bool
 }
 
 // Open returns a folder's log and the transactions in it, oldest first. Some may have been saved.
 func Open(folder disk.FS, log *slog.Logger) (_ *Log, raw [][]byte) {
 	data, err := read(folder)
+	raw, holds := parse(data)
 	if err != nil {
+		holds = nil
 		log.Warn("some transactions that this node accepted before its start may be forgotten", "cause", err)
 	}
-	return &Log{folder: folder, log: log}, parse(data)
+	return &Log{folder: folder, log: log, turn: make(chan struct{}, 1), holds: holds}, raw
 }
 
 func read(folder disk.FS) ([]byte, error) {
@@ -76,7 +89,7 @@ func read(folder disk.FS) ([]byte, error) {
 }
 
 // parse stops at the first record that is torn or damaged.
-func parse(data []byte) (raw [][]byte) {
+func parse(data []byte) (raw [][]byte, ids map[chain.TxID]bool) {
 	const headBytes = lengthBytes + 1 + len(chain.TxID{})
 	var order []chain.TxID
 	waiting := map[chain.TxID][]byte{}
@@ -93,13 +106,14 @@ func parse(data []byte) (raw [][]byte) {
 		}
 		at = end
 	}
+	ids = map[chain.TxID]bool{}
 	for _, id := range order {
 		if tx, waits := waiting[id]; waits {
-			raw = append(raw, tx)
+			raw, ids[id] = append(raw, tx), true
 			delete(waiting, id)
 		}
 	}
-	return raw
+	return raw, ids
 }
 
 // appendRecord adds to bytes that will be written at an offset.
@@ -112,16 +126,60 @@ func appendRecord(out []byte, offset int64, kind byte, id chain.TxID, raw []byte
 
 // Note comes before a node answers for some ids. After it, a start recalls just those of them that the pool holds.
 //
-// A failure changes no answer, since the pool may still get them saved.
+// A failure changes no answer, since the pool may still get them saved. Nor does a write that outlasts its patience.
 func (l *Log) Note(pool Pool, ids []chain.TxID) {
+	var late <-chan time.Time
+	switch anyWaits, anyIsGone := l.compare(pool, ids); {
+	case anyIsGone:
+		// To refuse what a start would recall is a false answer, which is worse than none.
+	case anyWaits:
+		late = time.After(patience)
+	default:
+		return
+	}
+	select {
+	case l.turn <- struct{}{}:
+	case <-late:
+		l.isBehind.Store(true)
+		return
+	}
+	written := make(chan struct{})
+	go func() {
+		l.write(pool, ids)
+		if l.isBehind.Swap(false) {
+			l.closeFile()
+			l.write(pool, nil)
+		}
+		<-l.turn
+		close(written)
+	}()
+	select {
+	case <-written:
+	case <-late:
+	}
+}
+
+// compare reports whether the pool holds any of some ids, and whether it lacks any that a start might recall.
+func (l *Log) compare(pool Pool, ids []chain.TxID) (anyWaits, anyIsGone bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	for _, id := range ids {
+		if pool.Find(id) != nil {
+			anyWaits = true
+		} else if l.holds == nil || l.holds[id] || l.drafted[id] {
+			anyIsGone = true
+		}
+	}
+	return anyWaits, anyIsGone
+}
+
+func (l *Log) write(pool Pool, ids []chain.TxID) {
 	if l.isClosed {
 		return
 	}
 	var err error
 	if l.file == nil || l.size >= l.fullAt {
-		err = l.rewrite(pool.All())
+		err = l.rewrite(pool)
 	} else {
 		err = l.extend(pool, ids)
 	}
@@ -133,46 +191,73 @@ func (l *Log) Note(pool Pool, ids []chain.TxID) {
 
 func (l *Log) extend(pool Pool, ids []chain.TxID) error {
 	var out []byte
+	var gone []chain.TxID
+	l.mutex.Lock()
 	for _, id := range ids {
 		switch tx := pool.Find(id); {
 		case tx != nil && !l.holds[id]:
 			out, l.holds[id] = appendRecord(out, l.size, kindWaits, id, tx.Raw), true
 		case tx == nil && l.holds[id]:
-			out = appendRecord(out, l.size, kindGone, id, nil)
-			delete(l.holds, id)
+			out, gone = appendRecord(out, l.size, kindGone, id, nil), append(gone, id)
 		}
 	}
+	l.mutex.Unlock()
 	if len(out) == 0 {
 		return nil
 	}
-	_, err := l.file.WriteAt(out, l.size)
+	if _, err := l.file.WriteAt(out, l.size); err != nil {
+		return err
+	}
 	l.size += int64(len(out))
-	return err
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, id := range gone {
+		delete(l.holds, id)
+	}
+	return nil
 }
 
-func (l *Log) rewrite(txs []*chain.Tx) error {
+// draft returns what a rewrite will hold.
+func (l *Log) draft(pool Pool) []*chain.Tx {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	txs := pool.All()
+	l.drafted = make(map[chain.TxID]bool, len(txs))
+	for _, tx := range txs {
+		l.drafted[tx.ID] = true
+	}
+	return txs
+}
+
+func (l *Log) rewrite(pool Pool) error {
 	l.closeFile()
 	file, err := l.folder.Open(draftName)
 	if err != nil {
 		return err
 	}
-	l.file, l.size, l.holds = file, 0, map[chain.TxID]bool{}
+	l.file, l.size = file, 0
 	if err := file.Truncate(0); err != nil {
 		return err
 	}
 	out := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), slackBytes/4)
-	for _, tx := range txs {
+	for _, tx := range l.draft(pool) {
 		written, err := out.Write(appendRecord(out.AvailableBuffer(), l.size, kindWaits, tx.ID, tx.Raw))
 		if err != nil {
 			return err
 		}
-		l.size, l.holds[tx.ID] = l.size+int64(written), true
+		l.size += int64(written)
 	}
 	l.fullAt = 2*l.size + slackBytes
 	if err := out.Flush(); err != nil {
 		return err
 	}
-	return l.folder.Rename(draftName, name)
+	if err := l.folder.Rename(draftName, name); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.holds, l.drafted = l.drafted, nil
+	return nil
 }
 
 // giveUp leaves the file as it was, unless a start might then recall what is about to be refused. A full disk still lets it go.
@@ -203,8 +288,8 @@ func (l *Log) closeFile() {
 
 // Close ends all writes, so that the folder can pass to another log.
 func (l *Log) Close() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.turn <- struct{}{}
 	l.closeFile()
 	l.isClosed = true
+	<-l.turn
 }

@@ -5,12 +5,16 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
 	"harbor/internal/knownbug"
+	"harbor/internal/storage/disk"
 	"harbor/internal/storage/disk/memdisk"
 )
 
@@ -120,4 +124,60 @@ func TestAPowerCutKeepsWhatWasAccepted(t *testing.T) {
 		kept += len(h.recalled())
 	}
 	knownbug.Expect(t, "power-cut-forgets-accepted", func(t require.TestingT) { require.Equal(t, 20, kept) })
+}
+
+// A hangingDisk holds up every write until its gate, if it has one, is closed.
+type hangingDisk struct {
+	disk.FS
+	gate chan struct{}
+}
+
+type hangingFile struct {
+	disk.File
+	on *hangingDisk
+}
+
+func (d *hangingDisk) Open(name string) (disk.File, error) {
+	file, err := d.FS.Open(name)
+	return hangingFile{file, d}, err
+}
+
+func (f hangingFile) WriteAt(data []byte, offset int64) (int, error) {
+	if f.on.gate != nil {
+		<-f.on.gate
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func TestAHungDiskHoldsUpOnlyARefusalThatAStartWouldUndo(t *testing.T) {
+	for _, hangsInRewrite := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHost()
+			h.accept()
+			folder := &hangingDisk{FS: h.disk}
+			h.log, _ = Open(folder, slog.New(slog.DiscardHandler))
+			if !hangsInRewrite {
+				h.accept()
+			}
+			folder.gate = make(chan struct{})
+			began := time.Now()
+			h.accept()
+			h.accept()
+			h.log.Note(h, []chain.TxID{{0xff}})
+			require.Equal(t, 2*patience, time.Since(began), "a stranger's refusal waits for nothing")
+
+			var isRefused atomic.Bool
+			go func() { h.refuseOldest(); isRefused.Store(true) }()
+			time.Sleep(time.Hour)
+			require.False(t, isRefused.Load())
+			close(folder.gate)
+			synctest.Wait()
+			require.True(t, isRefused.Load())
+			var want [][]byte
+			for _, tx := range h.waiting {
+				want = append(want, tx.Raw)
+			}
+			require.Equal(t, want, h.recalled())
+		})
+	}
 }
