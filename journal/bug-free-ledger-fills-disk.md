@@ -1,30 +1,34 @@
 # A flood of a ledger without a fee stops the other nodes on its disk
 
-**Found by.** An independent tester (a model). It was [listed as a limit](floods-by-design.md). That a free ledger can be filled is one. That it takes the provider's node along was not.
+**Open.** An independent tester (a model) found it, and it was [listed as a limit](floods-by-design.md). That a free ledger can be filled is one. That it takes the provider's node along has no proof.
 
-**How it showed.** One validator had 12 MiB left. Valid payments came at 4,000 a second to a consumer without a fee. The disk filled, and that validator's node of the provider stopped once it had used the 2 MiB that its log had set aside.
+**How it shows.** One validator has 12 MiB left. Valid payments come at 4,000 a second to a consumer without a fee. The disk fills, and that validator's node of the provider stops once it has used the 2 MiB that its log had set aside.
 
-**Cause.** All of a host's ledgers share its disk, and none had a quota.
+**Cause.** All of a host's ledgers share its disk, and none has a quota.
 
-**Fix.** The last 256 MiB of a disk are a reserve. The supervisor counts what each consumer's blocks take of it, and stops that node once this is over half of what is left (`diskwatch/share.go`).
-So a flood gets a third. A quiet ledger runs on while another program fills the disk, which matters because a stop is punished as downtime. The provider's node is never stopped.
-The rule covers ledgers with a fee too, since a builder pays that in its own currency. The node starts again once the free room has grown by half, or when its operator restarts it.
-A ledger with a disk of its own is left alone. The first draft stopped that too, which an older script for `keep_blocks` showed.
+**The attempt, which was undone.** The last 256 MiB of a shared disk were a reserve. The supervisor counted what each consumer's blocks took of it, and killed that node once this was over half of what was left.
+The node started again once the free room had grown by half. The script then left 7,848 KiB free in place of none, and the provider's node went on.
+But an independent tester (a model) found three cases in which it stopped a node that had room, each in 2 runs of 2:
 
-The threshold and its timer replace nothing. The only look at the disk was an hourly warning, and a flood fills the reserve in minutes.
+| Case | What happened | Why |
+| --- | --- | --- |
+| `keep_blocks = 100`, 45 MiB free, and a burst that fits | All four nodes of the ledger were killed with 27 MiB free, and were still down 330 s later | Only the stopped node could make room, by pruning |
+| 48 MiB free, a snapshot of 32 MiB, and 7 MiB of new blocks | The node was killed amid its snapshot, and stayed down | The draft lowered the free room, and only the stopped node would remove it |
+| A consumer with a disk of its own, on a host that leaves another ledger to other hosts | The node was killed with 13 MiB of 24 free | A folder that does not exist counted as sharing the disk |
+
+The third is a slip. The first two come from the design: a killed node cannot give back room, and validators with like disks stop together, which stops their ledger.
+Patches were weighed and not built. To spare nodes that prune lets a flood through, and to remove a snapshot's draft leaves the other files that come and go, such as a large state's.
+A cure should stop a node from taking new blocks while it goes on pruning and finishing its files.
+
+**Other options.** These were weighed by reading the code.
 
 | Option | What stands against it |
 | --- | --- |
 | A node of a free ledger refuses new transactions while its disk is nearly full | The sender turns to the validator with the largest disk, and all must save its blocks |
 | Stop every consumer at a fixed amount of free room | A quiet one would be punished for another's files |
-| Count the whole folder, as the first draft did | A snapshot's copy or a fetched state would stop a node that has room for it, at every try |
 | Prune a free ledger by default | The blocks that it drops may be the last copies |
 | A quota of the file system | The service has no right to set one |
 
-**Tests.** Those of `diskwatch/share_test.go`, and `TestOnlyAConsumerIsKeptDownForFillingTheDisk`. The tester's script left 0 KiB free before the fix, and 7,848 KiB with it, and the provider's node went on.
-The consumer's node came back by itself once the disk was enlarged. Without the flood no node was stopped.
+Until it is fixed, approve no ledger without a fee, or set `keep_blocks`.
 
-**Cost.** A busy consumer stops with up to 171 MiB still free, which is 13 minutes early at 2,000 payments a second. That holds for a pruned one too, if its blocks swing by a third of the room. The supervisor asks for each ledger's free room every second, and ten times as often within the reserve.
-
-**Limits.** The validator is still punished for the flooded ledger's downtime, unless it adds room or prunes. A state's files are not counted, and neither is what a native program writes by itself.
-Each start of the supervisor grants a new third. A follower has no reserve.
+**Test.** `bugs/run free-ledger-fills-disk` shows it on real processes, and is expected to fail.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"harbor/chain"
-	"harbor/internal/host/supervisor/diskwatch"
 )
 
 const (
@@ -38,7 +37,6 @@ type runner struct {
 	delay  time.Duration
 	retry  *time.Timer
 	closed bool
-	share  diskwatch.Share
 	// briefHold is closed when the hold is to end by itself. It is nil for an operator's hold, or for none.
 	briefHold <-chan struct{}
 
@@ -58,8 +56,6 @@ type runnerState struct {
 	looping bool
 	// waits means that the last start ended in errWaits.
 	waits bool
-	// lacksRoom means that it has used its share of a nearly full disk.
-	lacksRoom bool
 	// beforeFailedRoll is its report from before its last rolling restart, if it did not come back from that.
 	beforeFailedRoll *Report
 }
@@ -126,7 +122,8 @@ func (r *runner) restart() error {
 	r.acting.Lock()
 	defer r.acting.Unlock()
 	r.end(stopCleanly)
-	return r.startAfresh()
+	r.delay = 0
+	return r.start()
 }
 
 // close stops the node for good.
@@ -173,7 +170,8 @@ func (r *runner) beginHold(until <-chan struct{}) {
 func (r *runner) endHold() error {
 	r.briefHold = nil
 	r.change(func(s *runnerState) { s.held = false })
-	return r.startAfresh()
+	r.delay = 0
+	return r.start()
 }
 
 func (r *runner) end(how func(*process)) {
@@ -186,15 +184,9 @@ func (r *runner) end(how func(*process)) {
 	}
 }
 
-func (r *runner) startAfresh() error {
-	r.delay = 0
-	r.change(func(s *runnerState) { s.lacksRoom = false })
-	return r.start()
-}
-
 func (r *runner) start() error {
 	state := r.state()
-	if r.closed || state.held || state.lacksRoom || r.isElsewhere() || state.process != nil && !state.process.ended() {
+	if r.closed || state.held || r.isElsewhere() || state.process != nil && !state.process.ended() {
 		return nil
 	}
 	p, err := r.spawn(state.blocked)

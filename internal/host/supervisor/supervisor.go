@@ -136,7 +136,6 @@ func Run(ctx context.Context, options Options) (err error) {
 	tasks.Go(func() { tracker.follow(ctx) })
 	tasks.Go(func() { s.watch(ctx) })
 	tasks.Go(func() { diskwatch.Run(ctx, s.Log, func() string { return s.setups.config.Load().dataFolder(s.Home) }) })
-	tasks.Go(func() { s.guardReserve(ctx) })
 	tasks.Go(func() { s.reportReady(ctx) })
 	if s.restart.Await(ctx) {
 		s.setups.forgetSurvivors()

@@ -70,20 +70,17 @@ func (seg *segment) name() string {
 	return segmentName(seg.first, seg.last, seg.sealed)
 }
 
-// SegmentPrefix begins the name of each file that holds blocks.
-const SegmentPrefix = "blocks-"
-
 func segmentName(first, last uint64, sealed bool) string {
 	state := "open"
 	if sealed {
 		state = "sealed"
 	}
-	return fmt.Sprintf(SegmentPrefix+"%012d-%012d.%s", first, last, state)
+	return fmt.Sprintf("blocks-%012d-%012d.%s", first, last, state)
 }
 
 // parseSegmentName returns nil for the name of any other file.
 func parseSegmentName(name string) *segment {
-	heights, state, _ := strings.Cut(strings.TrimPrefix(name, SegmentPrefix), ".")
+	heights, state, _ := strings.Cut(strings.TrimPrefix(name, "blocks-"), ".")
 	firstText, lastText, _ := strings.Cut(heights, "-")
 	first, firstErr := strconv.ParseUint(firstText, 10, 64)
 	last, lastErr := strconv.ParseUint(lastText, 10, 64)

@@ -24,12 +24,6 @@ func FreeBytes(folder string) int64 {
 // FreeBytes returns the room that is left for the folder, or 0 if the system does not say.
 func (d *Dir) FreeBytes() int64 { return FreeBytes(d.path) }
 
-// AreApart reports whether two folders are known to lie on different file systems.
-func AreApart(a, b string) bool {
-	var ofA, ofB unix.Stat_t
-	return unix.Stat(a, &ofA) == nil && unix.Stat(b, &ofB) == nil && ofA.Dev != ofB.Dev
-}
-
 // IsUnreadable reports whether an error may be that of a bad sector. A write to part of one fails so too.
 func IsUnreadable(err error) bool { return errors.Is(err, unix.EIO) }
 

@@ -1,4 +1,4 @@
-// Package diskwatch warns an operator well before the data folder's disk is full, and shares out the last of it.
+// Package diskwatch warns an operator well before the data folder's disk is full.
 package diskwatch
 
 import (
