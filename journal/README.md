@@ -296,7 +296,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [cursor-skips-replaced-block](bug-cursor-skips-replaced-block.md),
   [lone-reboot-in-halt-never-resumes](bug-lone-reboot-in-halt-never-resumes.md),
   [abandoned-release-pays-and-returns](bug-abandoned-release-pays-and-returns.md), [copy-drops-backup-key](bug-copy-drops-backup-key.md), [forget-passes-while-reader-replays](bug-forget-passes-while-reader-replays.md),
-  [old-home-without-reboot-forks](bug-old-home-without-reboot-forks.md), [restart-forgets-accepted](bug-restart-forgets-accepted.md), [power-cut-forgets-accepted](bug-power-cut-forgets-accepted.md), [signer-cannot-forget](bug-signer-cannot-forget.md),
+  [old-home-without-reboot-forks](bug-old-home-without-reboot-forks.md), [restart-forgets-accepted](bug-restart-forgets-accepted.md), [power-cut-forgets-accepted](bug-power-cut-forgets-accepted.md), [hung-disk-hangs-submit](bug-hung-disk-hangs-submit.md), [signer-cannot-forget](bug-signer-cannot-forget.md),
   [signer-snapshot-before-launch-forks](bug-signer-snapshot-before-launch-forks.md), [snapshot-before-upgrade-forks](bug-snapshot-before-upgrade-forks.md),
   [abandon-blocks-all-arrivals](bug-abandon-blocks-all-arrivals.md), [abandon-bricks-passed-validator](bug-abandon-bricks-passed-validator.md), [abandon-halts-consumers](bug-abandon-halts-consumers.md),
   [abandon-loses-later-transfer](bug-abandon-loses-later-transfer.md), [forget-on-stopped-home-skips-guard](bug-forget-on-stopped-home-skips-guard.md), [forget-provider-restarts-consumers](bug-forget-provider-restarts-consumers.md),

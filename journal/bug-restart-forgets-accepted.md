@@ -24,7 +24,7 @@ A transaction can also leave the pool unsaved, and be refused when it is sent ag
 **Tests.** `TestARestartedNodeSavesWhatItHadAccepted`, the three in `engine/recall_test.go`, and those of `node/accepted`. On four real validators under 2,000 payments a second, one accepted five payments
 while the others were frozen, and then all four nodes were ended. That was done once with a kill of that node, and once with a clean stop. Before the fix none of the ten was saved, and with it all were.
 
-**Cost.** A batch of one takes 4.5 µs on ext4, and one of 100 takes 240 µs, with the rewrites. A disk that blocks writes now delays answers.
+**Cost.** A batch of one takes 4.5 µs on ext4, and one of 100 takes 240 µs, with the rewrites. A disk that blocks writes now delays answers, [by a second at most for an acceptance](bug-hung-disk-hangs-submit.md).
 
 **Limits.** [A power cut still forgets](bug-power-cut-forgets-accepted.md). So does a restart while the disk is full, and a damaged record hides those after it.
 Release 0.4.0 ignores the file. A host that goes back to it and returns within a transaction's two minutes may thus recall one that 0.4.0 has refused, and so may a backup that young.
