@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -22,6 +23,7 @@ import (
 type host struct {
 	disk    *memdisk.Disk
 	log     *Log
+	mutex   sync.Mutex
 	waiting []*chain.Tx
 	count   int
 }
@@ -32,11 +34,22 @@ func newHost() *host {
 	return h
 }
 
-func (h *host) All() []*chain.Tx { return h.waiting }
+func (h *host) All() []*chain.Tx {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.waiting
+}
+
+func (h *host) hold(txs []*chain.Tx) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.waiting = txs
+}
 
 func (h *host) Find(id chain.TxID) *chain.Tx {
-	if at := slices.IndexFunc(h.waiting, func(tx *chain.Tx) bool { return tx.ID == id }); at >= 0 {
-		return h.waiting[at]
+	waiting := h.All()
+	if at := slices.IndexFunc(waiting, func(tx *chain.Tx) bool { return tx.ID == id }); at >= 0 {
+		return waiting[at]
 	}
 	return nil
 }
@@ -45,14 +58,14 @@ func (h *host) accept() *chain.Tx {
 	h.count++
 	id := chain.TxID{byte(h.count), byte(h.count >> 8)}
 	tx := &chain.Tx{ID: id, Raw: bytes.Repeat(id[:], 32)}
-	h.waiting = append(h.waiting, tx)
+	h.hold(append(h.waiting, tx))
 	h.log.Note(h, []chain.TxID{id})
 	return tx
 }
 
 func (h *host) refuseOldest() {
 	id := h.waiting[0].ID
-	h.waiting = h.waiting[1:]
+	h.hold(h.waiting[1:])
 	h.log.Note(h, []chain.TxID{id})
 }
 
