@@ -50,14 +50,18 @@ func (c *Context) write(key, value []byte) {
 	c.spendOnChange(len(value))
 	r := c.run
 	w := write{start: len(r.saved), keyEnd: len(r.saved) + len(key)}
+	var growth int64
 	if value == nil {
 		r.saved, w.existed = r.store.Delete(key, append(r.saved, key...))
 	} else {
 		r.saved, w.existed = r.store.Set(key, value, append(r.saved, key...))
-		r.growth += EntrySize(len(key), len(value))
+		growth = EntrySize(len(key), len(value))
 	}
 	if w.existed {
-		r.growth -= EntrySize(len(key), len(r.saved)-w.keyEnd)
+		growth -= EntrySize(len(key), len(r.saved)-w.keyEnd)
+	}
+	if growth != 0 && IsCounted(key) {
+		r.growth += growth
 	}
 	if w.valueEnd = len(r.saved); r.depth > 0 {
 		r.undo = append(r.undo, w)

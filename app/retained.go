@@ -4,7 +4,7 @@ import "harbor/chain"
 
 // Operators may give up the provider's block that confirms a transfer. Were the transfer gone from its origin, the provider's
 // books could never count it. So from version 6 of the rules a consumer retains it, until a later block confirms it too.
-// It takes no room in the exit. This file is for programs that run applications.
+// It takes no room in the exit, nor of the state's limit. This file is for programs that run applications.
 
 // A retention says which transfers are retained: those after the first From, and up to Port.Confirmed.
 type retention struct {
@@ -14,9 +14,11 @@ type retention struct {
 	At    chain.Time
 }
 
+const retainedName = "retained"
+
 var (
 	// retained precedes outgoing.
-	retained    = NewMap[uint64, chain.Transfer]("retained")
+	retained    = NewMap[uint64, chain.Transfer](retainedName)
 	retentionOf = NewMap[struct{}, retention]("retention")
 )
 

@@ -381,7 +381,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [return-unpaid-after-abandon](bug-return-unpaid-after-abandon.md), [repeat-missed-behind-late-transfer](bug-repeat-missed-behind-late-transfer.md),
   [delivered-transfer-reads-returned](bug-delivered-transfer-reads-returned.md), [providers-number-used-twice](bug-providers-number-used-twice.md), [returned-transfer-reads-delivered](bug-returned-transfer-reads-delivered.md),
   [routed-transfer-arrives-twice](bug-routed-transfer-arrives-twice.md), [passed-on-transfer-lost-after-second-fault](bug-passed-on-transfer-lost-after-second-fault.md), [equal-transfer-taken-for-repeat](bug-equal-transfer-taken-for-repeat.md),
-  [lost-passage-leaves-books-short](bug-lost-passage-leaves-books-short.md), [delivered-transfer-refunded-too](bug-delivered-transfer-refunded-too.md), [lost-arrival-reads-delivered](bug-lost-arrival-reads-delivered.md),
+  [lost-passage-leaves-books-short](bug-lost-passage-leaves-books-short.md), [retained-fills-state](bug-retained-fills-state.md), [delivered-transfer-refunded-too](bug-delivered-transfer-refunded-too.md), [lost-arrival-reads-delivered](bug-lost-arrival-reads-delivered.md),
   [flood-after-stall-starves-arrivals](bug-flood-after-stall-starves-arrivals.md), [older-reader-paid-twice](bug-older-reader-paid-twice.md), [second-abandon-loses-transfer](bug-second-abandon-loses-transfer.md)
 
 ### Bugs: the end of a ledger

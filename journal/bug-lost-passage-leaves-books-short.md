@@ -22,7 +22,7 @@ That also brings back a transfer to the provider whose arrival was lost.
 
 **Tests.** `abandoned_books_test.go` in `transfer`. Taking out the retention, the refusal or the check of the proof makes one fail. The tester's four cases hold on real processes.
 
-**Cost.** One more write and one more deletion for each transfer that a consumer sends, which were not timed. The latest packet's transfers stay in its state until the next.
+**Cost.** One more write and one more deletion for each transfer that a consumer sends, which were not timed. The latest packet's transfers stay in its state until the next, but [do not count towards its limit](bug-retained-fills-state.md).
 A destination on version 5 [pays a repeat](bug-older-reader-paid-twice.md), and now gets one also if the origin had read the lost block.
 
 ## What is still open

@@ -19,6 +19,10 @@ The blocks that survive are the same in both, and so are the reader's counts. Th
 
 **The attempt.** We had the provider drop every withheld transfer whose place such a reader had counted. The test below passed. But in the first history a transfer of 7, which no lost block had held, was debited and never paid.
 
+**A transfer between consumers.** An independent tester (a model) showed a second way on real processes, in 2 runs of 2. The provider and quill are on version 6, and tessel is on version 5. Both consumers read the provider's block that passes on 500, and it is given up by force.
+The provider takes quill's [retained copy](bug-lost-passage-leaves-books-short.md) and queues it again, and only a destination on version 6 drops a repeat. Alice has paid 500, and bob holds 1,000.
+Retention made this case worse. Without it bob held 500, and the books counted none of it. The provider could book such a transfer without queueing it, but that loses it if tessel had not read the block. That was not tried.
+
 **Until then.** Upgrade every ledger. Without `--force`, both commands refuse to give up a block that another ledger has read.
 
-**Test.** `TestAReaderOnEarlierRulesIsPaidOnceIfTheBlockThatReleasedATransferIsAbandoned` is expected to fail.
+**Tests.** `TestAReaderOnEarlierRulesIsPaidOnceIfTheBlockThatReleasedATransferIsAbandoned` and `TestADestinationOnEarlierRulesIsPaidOnceThoughItsOriginRetainsTheTransfer` are expected to fail.

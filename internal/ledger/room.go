@@ -13,7 +13,7 @@ import (
 // A Room is how large a ledger's state is and may become, in bytes as app.EntrySize counts them. Under
 // the first rules it has only a Size.
 //
-// The ledger's own records are not counted. They are a head and the ids of two minutes.
+// The ledger's own records are not counted. They are a head and the ids of two minutes. Nor is what app.IsCounted leaves out.
 type Room struct {
 	Size  uint64
 	Terms chain.StateTerms
@@ -33,7 +33,7 @@ const providerLimitMiB = 8 * chain.DefaultStateLimitMiB
 // then keeps count. The block that moves needs no scan.
 func measure(entries iter.Seq2[[]byte, []byte]) (room Room) {
 	for key, value := range entries {
-		if !bytes.HasPrefix(key, []byte(namespace)) {
+		if !bytes.HasPrefix(key, []byte(namespace)) && app.IsCounted(key) {
 			room.Size += uint64(app.EntrySize(len(key), len(value)))
 		}
 	}

@@ -111,6 +111,32 @@ func TestAConsumerRetainsOnlyWhatTheLatestPacketHasConfirmed(t *testing.T) {
 	w.LaunchAs(w.NewSuccessor("heir", w.quill))
 }
 
+func TestRetainedTransfersTakeNoRoomFromUsers(t *testing.T) {
+	w, usd := newCrowded(t, chain.GuardedRules)
+	before := w.quill.Head().Room.Size
+	require.Zero(t, w.flood(w.quill, usd, 3072, ""))
+	w.steps(8)
+	w.quill.Read(app.Namespace, func(v *app.View) {
+		_, isRetained := app.Retained(v, 0)
+		require.True(t, isRetained)
+	})
+	w.must(w.quill, "alice", payIn(w.quill.ID(), chain.ReservedAddress("new")))
+	require.InDelta(t, before, w.quill.Head().Room.Size, 4096)
+
+	w.retire(w.quill)
+	heir := w.LaunchAs(w.NewSuccessor("heir", w.quill))
+	require.InDelta(t, before, heir.Head().Room.Size, 4096)
+	for range 2 {
+		w.send(heir, "alice", remit(usd, w.quill.ID(), 1, ""))
+		w.steps(8)
+	}
+	heir.Read(app.Namespace, func(v *app.View) {
+		_, isRetained := app.Retained(v, 0)
+		require.False(t, isRetained)
+	})
+	require.InDelta(t, before, heir.Head().Room.Size, 4096)
+}
+
 func TestATransferThatWasDeliveredIsNotReturnedBecauseItsDestinationIsRetiredSince(t *testing.T) {
 	for name, hasOriginRead := range map[string]bool{"the origin has read the lost block": true, "it has not": false} {
 		t.Run(name, func(t *testing.T) {
@@ -147,6 +173,20 @@ func TestALedgerThatRetainsNothingGoesOnAfterItsPassageIsAbandoned(t *testing.T)
 	w.steps(8)
 	require.Equal(t, transfer.Delivered, w.locate(later).Status)
 	require.EqualValues(t, 507, holds(w.tessel, "bob", w.quill.ID()))
+}
+
+func TestADestinationOnEarlierRulesIsPaidOnceThoughItsOriginRetainsTheTransfer(t *testing.T) {
+	w := newWorld(t, chain.ProvenRules)
+	for _, l := range []*ledgertest.Ledger{w.Provider, w.quill} {
+		l.MoveTo = chain.GuardedRules
+		w.RunUntil(chain.Hour, func() bool { return l.Head().Rules == chain.GuardedRules })
+	}
+	w.steps(4)
+	w.abandonConfirmedPassage("")
+	require.EqualValues(t, 500, holds(w.tessel, "bob", w.quill.ID()))
+	w.steps(12)
+	require.Equal(t, chain.ProvenRules, w.tessel.Head().Rules)
+	knownbug.Expect(t, "older-reader-paid-twice", func(t require.TestingT) { require.EqualValues(t, 500, holds(w.tessel, "bob", w.quill.ID())) })
 }
 
 func TestATransferWhoseArrivalWasAbandonedIsNotCalledDelivered(t *testing.T) {
