@@ -22,6 +22,7 @@ await() {
 }
 has_closed() { harbor consumer export quill --out last.state --json | grep '"final": *true' && ls "$kept"/retired/*.json; }
 is_banned() { harbor validator show v1 --json | grep '"settled": *false'; }
+has_sent() { ls "$kept"/batches/*/sent; }
 has_funds() { harbor balance "$1" --ledger visitors --json | grep '"balance": *[1-9]'; }
 
 mkdir "$HARBOR_HOME/program"
@@ -46,10 +47,10 @@ printf 'account,amount\n' >"$kept/payouts.csv"
 for row in bob,5 carol,7; do
   echo "$(harbor balance "${row%,*}" --ledger visitors --json | grep -o 'hb1[a-z0-9]*'),${row#*,}" >>"$kept/payouts.csv"
 done
-# This returns just after a block. So the batch has sent its rows when it is killed, but has no receipts.
-harbor pay --ledger visitors --from alice --to v0 --amount 1
+# The batch is killed once it has sent its rows, and before a block can bring their receipts.
 harbor pay --home "$kept" --ledger visitors --from v0 --batch "$kept/payouts.csv" &
-sleep 0.6
+await has_sent
+sleep 0.2
 kill -KILL $!
 await has_funds carol
 

@@ -57,7 +57,7 @@ var keptWhenStrict = map[string][]string{"provider": {"downtime_report", "onset_
 // releases has the version of the rules that each archive's ledgers run.
 var releases = map[string]uint32{
 	"0.1.0": chain.FirstRules, "segment-2": chain.FirstRules, "rules-2": chain.AssetRules, "0.2.0": chain.FairRules, "0.3.0": chain.StrictRules,
-	"0.4.0": chain.ProvenRules,
+	"0.4.0": chain.ProvenRules, "0.5.0": chain.GuardedRules,
 }
 
 // rulesOf takes a test that eachRelease runs.

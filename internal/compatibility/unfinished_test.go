@@ -18,10 +18,15 @@ import (
 	"harbor/internal/ledger"
 )
 
-// The home is from scripts/keep-unfinished.sh.
+// The homes are from scripts/keep-unfinished.sh.
 func TestWorkThatAnOlderReleaseLeftUnfinishedGoesOn(t *testing.T) {
+	for _, release := range []string{"0.3.0", "0.4.0", "0.5.0"} {
+		t.Run(release, func(t *testing.T) { testUnfinishedWork(t, unpack(t, "unfinished/"+release)) })
+	}
+}
+
+func testUnfinishedWork(t *testing.T, h home.Home) {
 	const retiredID, buildersID = 1, 2
-	h := unpack(t, "unfinished/0.3.0")
 	operator, err := h.Key("v0")
 	require.NoError(t, err)
 	replayed := func(t *testing.T, id chain.LedgerID, application *app.Application) (*chain.Genesis, replayedLedger) {
@@ -38,7 +43,7 @@ func TestWorkThatAnOlderReleaseLeftUnfinishedGoesOn(t *testing.T) {
 			return penalties[0]
 		}
 		require.Zero(t, penalty().Burned)
-		requireMovesToNewestRules(t, l.machine, &l.last.Certificate)
+		requireNewestRules(t, l)
 		// The machine leaves signatures to consensus, so v0's can be blank.
 		commit := chain.Certificate{Statement: l.last.Certificate.Statement, Signers: chain.Bytes{1}, Signatures: make([]chain.Signature, 1)}
 		for l.machine.Head().Height <= penalty().SlashHeight {
@@ -47,7 +52,10 @@ func TestWorkThatAnOlderReleaseLeftUnfinishedGoesOn(t *testing.T) {
 		}
 		require.True(t, penalty().Settled)
 		require.EqualValues(t, 1_004_000/20, penalty().Burned)
-		require.True(t, ask(t, l.machine, provider.EndingQuery, provider.LedgerRequest{Name: "quill"}).Awaited, "the retired ledger can still get an end")
+		ending := ask(t, l.machine, provider.EndingQuery, provider.LedgerRequest{Name: "quill"})
+		isRecorded := rulesOf(t) >= chain.ProvenRules
+		require.Equal(t, isRecorded, ending.End != nil, "the provider has recorded the retired ledger's end")
+		require.Equal(t, !isRecorded, ending.Awaited, "the retired ledger can still get an end")
 	})
 
 	t.Run("a retired ledger replays to the state that was closed", func(t *testing.T) {
@@ -59,7 +67,7 @@ func TestWorkThatAnOlderReleaseLeftUnfinishedGoesOn(t *testing.T) {
 
 	t.Run("a builder's rebuilt program keeps its state and its transfer", func(t *testing.T) {
 		_, l := replayed(t, buildersID, guestbook.Application)
-		requireMovesToNewestRules(t, l.machine, &l.last.Certificate)
+		requireNewestRules(t, l)
 		require.Equal(t, operator.Address(), ask(t, l.machine, guestbook.Author, "hello"))
 		require.Equal(t, waiting{transfers: []uint64{13}}, waitingIn(t, l.machine))
 	})
@@ -76,6 +84,13 @@ func TestWorkThatAnOlderReleaseLeftUnfinishedGoesOn(t *testing.T) {
 			require.Contains(t, l.transactions, payment.ID)
 		}
 	})
+}
+
+func requireNewestRules(t *testing.T, l replayedLedger) {
+	if rulesOf(t) < chain.NewestRules {
+		requireMovesToNewestRules(t, l.machine, &l.last.Certificate)
+	}
+	require.Equal(t, chain.NewestRules, l.machine.Head().Rules)
 }
 
 func rowsOf(t *testing.T, h home.Home) (all []payouts.Payment) {
