@@ -48,6 +48,7 @@ export class EventReader {
   readonly #followedName: string | undefined;
   readonly #isByName: boolean;
   readonly #began = new Moment();
+  readonly #leaving = new AbortController();
 
   /** `name` is given if the caller asked for the ledger by it. */
   constructor(catalog: Catalog, options: EventOptions, name?: string) {
@@ -64,13 +65,17 @@ export class EventReader {
     const first = await this.#endure(async () =>
       ledgerId === undefined ? this.#findFirst(await findMeant()) : this.#findKin(asked, ledgerId),
     );
-    let successor = yield* this.#readLedger(first, cursor, account);
-    while (successor !== undefined) {
-      const id: number = successor;
-      const next = await this.#endure(() => this.#catalog.byId(id, signal));
-      // With this cursor the caller never again needs the predecessor, whose nodes will not run for ever.
-      yield { events: [], cursor: cursorAt(id, 1) };
-      successor = yield* this.#readLedger(next, { height: 1, passed: 0 }, account);
+    try {
+      let successor = yield* this.#readLedger(first, cursor, account);
+      while (successor !== undefined) {
+        const id: number = successor;
+        const next = await this.#endure(() => this.#catalog.byId(id, signal));
+        // With this cursor the caller never again needs the predecessor, whose nodes will not run for ever.
+        yield { events: [], cursor: cursorAt(id, 1) };
+        successor = yield* this.#readLedger(next, { height: 1, passed: 0 }, account);
+      }
+    } finally {
+      this.#leaving.abort();
     }
   }
 
@@ -108,7 +113,7 @@ export class EventReader {
       goal = standing;
     });
     proving.catch(() => {});
-    const placer = new Placer(ledger, this.#catalog, account);
+    const placer = new Placer(ledger, this.#catalog, this.#leaving.signal, account);
     const silence = new SilenceCheck(ledger, signal);
     if (follow) await this.#endure(() => this.#checkStart(ledger, start));
     for (;;) {

@@ -12,6 +12,8 @@ import { cursorAt } from "./cursor.js";
 const pageTransactions = 200;
 /** How many blocks' memos are on their way at once. From 300 ms away, that reads twice as fast as the quickest ledger grows. */
 const blocksAhead = 32;
+/** How many transactions those calls ask for in all. With more they starve each other on a thin link, and are made again. */
+const transactionsAhead = 64;
 
 /** A proven event and its place. */
 export interface PlacedEvent extends Event {
@@ -30,31 +32,59 @@ export interface PlacedEvent extends Event {
 
 /** Places the events of one ledger's blocks, of one account or of all. */
 export class Placer {
-  readonly #early = new WeakMap<Block, Promise<PlacedEvent[] | undefined>>();
+  readonly #early = new WeakMap<Block, { span: number; placing: Promise<PlacedEvent[] | undefined> }>();
   readonly #source: Entry;
   readonly #catalog: Catalog;
+  readonly #left: AbortSignal;
   readonly #account: string | undefined;
 
-  constructor(source: Entry, catalog: Catalog, account?: string) {
-    [this.#source, this.#catalog, this.#account] = [source, catalog, account];
+  /** `left` aborts when the caller stops reading. */
+  constructor(source: Entry, catalog: Catalog, left: AbortSignal, account?: string) {
+    [this.#source, this.#catalog, this.#left, this.#account] = [source, catalog, left, account];
   }
 
   /** Returns a block's events after the first `passed`. Each block's memos cost a round trip, so it begins on the `next` too. */
   async place(block: Block, passed: number, next: readonly Block[], signal?: AbortSignal): Promise<PlacedEvent[]> {
     const [source, catalog, account] = [this.#source, this.#catalog, this.#account];
-    const early = this.#early.get(block);
+    const early = this.#early.get(block)?.placing;
     const events =
       (early && (await untilAborted(early, signal))) ??
       (await placeEvents(source, catalog, block, { passed, account, signal }));
     // After a match the currency is known, so these do not each ask for it.
-    for (const later of events.length > 0 ? next.slice(0, blocksAhead) : []) {
-      if (this.#early.has(later)) continue;
-      // One that fails is tried again in its turn, which never comes for a block that a takeover has undone.
-      const placing = placeEvents(source, catalog, later, { passed: 0, account }).catch(() => undefined);
-      this.#early.set(later, placing);
-    }
+    if (events.length > 0) this.#beginOn(next, signal);
     return events;
   }
+
+  #beginOn(next: readonly Block[], outer?: AbortSignal): void {
+    const [source, catalog, account] = [this.#source, this.#catalog, this.#account];
+    let room = transactionsAhead;
+    for (const block of next.slice(0, blocksAhead)) {
+      const early = this.#early.get(block);
+      const span = early?.span ?? spanOf(block, account);
+      room -= span;
+      if (room < 0) return;
+      if (early) continue;
+      const signal = AbortSignal.any([this.#left, ...(outer ? [outer] : [])]);
+      // One that fails is tried again in its turn, which never comes for a block that a takeover has undone.
+      const placing = placeEvents(source, catalog, block, { passed: 0, account, signal }).catch(() => undefined);
+      this.#early.set(block, { span, placing });
+    }
+  }
+}
+
+/** Returns how many transactions, at most, are fetched for the memos of an account's events in a block. */
+function spanOf({ header, results }: Block, account?: string): number {
+  try {
+    const wanted = results.slice(0, header.tx_count).map((raw) => decodeResult(raw).events.some(isOf(account)));
+    return wanted.includes(true) ? wanted.lastIndexOf(true) - wanted.indexOf(true) + 1 : 0;
+  } catch {
+    // A block that cannot be read fails in its own turn.
+    return Number.POSITIVE_INFINITY;
+  }
+}
+
+function isOf(account?: string): (event: Event) => boolean {
+  return ({ from, to }) => !account || from === account || to === account;
 }
 
 async function placeEvents(
@@ -68,7 +98,7 @@ async function placeEvents(
     .flatMap((result, txIndex) => result.events.map((event, index) => ({ result, txIndex, event, index })))
     .map((match, before) => ({ ...match, cursor: cursorAt(ledger_id, height, before + 1) }))
     .slice(passed)
-    .filter(({ event }) => !account || event.from === account || event.to === account);
+    .filter(({ event }) => isOf(account)(event));
   if (matches.length === 0) return [];
 
   const currency = await catalog.currencyOf(source, signal);
