@@ -47,6 +47,10 @@ func (k *keyring) mend(log *slog.Logger) {
 	defer k.changing.Unlock()
 	mended, err := k.spares.Mend(k.isSpent)
 	for _, path := range mended {
+		if signingkeys.IsReplaced(path) {
+			log.Warn("another key has taken a signing key's place, and the next start will use it; if that is a mistake, rename this file back", "file", path)
+			continue
+		}
 		log.Warn("a signing key that may still be needed was missing or damaged, and has been written back; keep a backup of it", "file", path)
 	}
 	if err != nil && !k.isUnstored {

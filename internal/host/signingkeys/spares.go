@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"harbor/chain"
 	"harbor/internal/host/home"
@@ -25,6 +27,8 @@ type spare struct {
 	key  chain.PrivateKey
 	path string
 	text []byte
+	// beside is the key's own file while text is that of another key.
+	beside *spare
 }
 
 // Hold finds the files of the keys that the signer now holds, and lets go of any other.
@@ -38,7 +42,7 @@ func (s *Spares) Hold(keys []chain.PrivateKey) error {
 		file, _ := home.ParseKeyFile(text)
 		isKept := slices.ContainsFunc(s.kept, func(each spare) bool { return each.key.Public() == file.Public })
 		if i := slices.Index(held, file.Public); i >= 0 && !isKept {
-			s.kept = append(s.kept, spare{keys[i], path, text})
+			s.kept = append(s.kept, spare{key: keys[i], path: path, text: text})
 		}
 	}
 	return err
@@ -66,8 +70,8 @@ func (s *Spares) Mend(isSpent func(chain.PublicKey) bool) (mended []string, fail
 
 func (s *Spares) isStored(held *spare) bool {
 	text, _ := os.ReadFile(held.path) // A file that cannot be read holds no key.
-	if bytes.Equal(text, held.text) {
-		return true
+	if len(text) > 0 && bytes.Equal(text, held.text) {
+		return held.beside == nil || s.isStored(held.beside)
 	}
 	file, err := home.ParseKeyFile(text)
 	if err != nil || file.Public != held.key.Public() {
@@ -76,7 +80,7 @@ func (s *Spares) isStored(held *spare) bool {
 	if _, err := file.Open(s.Passphrase); err != nil {
 		return false
 	}
-	held.text = text
+	held.text, held.beside = text, nil
 	return true
 }
 
@@ -84,19 +88,24 @@ func (s *Spares) writeBack(held *spare) (path string, _ error) {
 	if _, err := os.Stat(s.Home.Path("signed")); errors.Is(err, fs.ErrNotExist) {
 		return "", fmt.Errorf("%s is gone, and its home seems to be being deleted", held.path)
 	}
-	if text, _ := os.ReadFile(held.path); s.isAnotherKey(text, held.key) {
-		path = fmt.Sprintf("%s.replaced-%.8s", held.path, held.key.Public().String())
-		err := home.WriteSealedKey(path, held.key, s.Passphrase)
-		if err == nil {
-			held.text = text
+	path = held.path
+	if text, _ := os.ReadFile(path); s.isAnotherKey(text, held.key) {
+		path = fmt.Sprintf("%s%s%.8s", path, replacedMark, held.key.Public().String())
+		held.text, held.beside = text, &spare{key: held.key, path: path}
+		if s.isStored(held.beside) {
+			return path, nil
 		}
-		return path, err
 	}
-	if err := home.SetAside(held.path); err != nil {
+	if err := home.SetAside(path); err != nil {
 		return "", err
 	}
-	return held.path, home.WriteSealedKey(held.path, held.key, s.Passphrase)
+	return path, home.WriteSealedKey(path, held.key, s.Passphrase)
 }
+
+const replacedMark = ".replaced-"
+
+// IsReplaced reports whether Mend wrote a file beside another key, where no start reads it.
+func IsReplaced(path string) bool { return strings.HasPrefix(filepath.Ext(path), replacedMark) }
 
 // isAnotherKey tells an operator's key from damage. One changed digit also makes a plain key's file that of another key,
 // but two keys that were drawn apart never share half of their bytes.

@@ -57,3 +57,31 @@ func TestSparesLeaveAKeyThatTheOperatorHasPutInPlaceAndKeepTheirOwnBesideIt(t *t
 	require.NoError(t, os.Remove(Path(h, 1)))
 	require.Equal(t, []string{Path(h, 1)}, mend())
 }
+
+func TestSparesGuardTheCopyBesideAnotherKeyUntilItIsSpent(t *testing.T) {
+	h, own, other := home.Home(t.TempDir()), chain.KeyFromSeed(sha256.Sum256([]byte("own"))), chain.KeyFromSeed(sha256.Sum256([]byte("other")))
+	require.NoError(t, AddFirst(h, own))
+	spares := Spares{Home: h}
+	require.NoError(t, spares.Hold([]chain.PrivateKey{own}))
+	mend := func(isSpent bool) []string {
+		mended, err := spares.Mend(func(chain.PublicKey) bool { return isSpent })
+		require.NoError(t, err)
+		return mended
+	}
+	require.NoError(t, os.Remove(Path(h, 1)))
+	require.NoError(t, home.WriteKey(Path(h, 1), other))
+	beside := mend(false)
+	require.Len(t, beside, 1)
+
+	for _, lose := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 0) }} {
+		require.NoError(t, lose(beside[0]))
+		require.Equal(t, beside, mend(false))
+		key, err := home.ReadKey(beside[0])
+		require.NoError(t, err)
+		require.Equal(t, own.Public(), key.Public())
+		require.Empty(t, mend(false))
+	}
+	require.NoError(t, os.Remove(beside[0]))
+	require.Empty(t, mend(true))
+	require.NoFileExists(t, beside[0])
+}
