@@ -201,10 +201,12 @@ func (c Control) Hold(ctx context.Context, ledgers ...string) error {
 }
 
 // HoldDuring keeps a node down while work runs, and then releases it. The hold also ends with this process's connection,
-// so a command that is killed leaves none.
+// so a command that is killed leaves none. An operator's hold that comes meanwhile stays.
 func (c Control) HoldDuring(ctx context.Context, ledger string, work func() error) error {
 	// Hanging up alone would not wait for the node's start, nor move a supervisor of 0.4.
-	release := sync.OnceValue(func() error { return c.Release(context.WithoutCancel(ctx), ledger) })
+	release := sync.OnceValue(func() error {
+		return c.order(context.WithoutCancel(ctx), "release", controlRequest{Ledgers: []string{ledger}, Await: true, Brief: true})
+	})
 	_, err := c.exchangeAnd(ctx, "hold", controlRequest{Ledgers: []string{ledger}, Brief: true}, func() error {
 		err := work()
 		_ = release() // Its result is returned below.

@@ -120,7 +120,7 @@ func (s *supervisor) execute(ctx context.Context, verb string, request controlRe
 	if err != nil {
 		return controlAnswer{Error: err.Error()}, http.StatusConflict
 	}
-	return controlAnswer{Status: s.status(ctx, verb == "status"), Data: data, staysOpen: request.Brief}, http.StatusOK
+	return controlAnswer{Status: s.status(ctx, verb == "status"), Data: data, staysOpen: verb == "hold" && request.Brief}, http.StatusOK
 }
 
 func (s *supervisor) obey(ctx context.Context, verb string, request controlRequest) error {
@@ -145,7 +145,7 @@ func (s *supervisor) obey(ctx context.Context, verb string, request controlReque
 		}
 		return each(chosen, func(_ int, l *ledger) error { s.fleet.hold(l); return nil })
 	case "release":
-		return s.roller.release(ctx, chosen, request.Await)
+		return s.roller.release(ctx, chosen, request)
 	case "roll":
 		return s.roller.roll(ctx, chosen, request.Rotating)
 	case "restart-at":

@@ -61,3 +61,20 @@ func TestABriefHoldEndsWithItsCallerAndLeavesAnOperatorsAlone(t *testing.T) {
 	}
 	require.Nil(t, l.briefHold)
 }
+
+func TestABriefReleaseEndsOnlyABriefHold(t *testing.T) {
+	h := home.Home(t.TempDir())
+	config := Config{Name: "north", Operator: chain.Address{1}, Address: Endpoint{Host: "127.0.0.1", Port: 26000}, API: Endpoint{Host: "127.0.0.1", Port: 26100}, Data: DefaultData}
+	require.NoError(t, config.Save(h))
+	s, l := startIdle(h)
+	brief := controlRequest{Brief: true}
+	require.NoError(t, s.obey(t.Context(), "hold", brief))
+	require.NoError(t, s.obey(t.Context(), "release", brief))
+	require.False(t, l.state().held)
+
+	require.NoError(t, s.obey(t.Context(), "hold", brief))
+	require.NoError(t, s.obey(t.Context(), "hold", controlRequest{}))
+	require.NoError(t, s.obey(t.Context(), "release", brief))
+	require.True(t, l.state().held)
+	require.True(t, s.fleet.wasHeld(l))
+}

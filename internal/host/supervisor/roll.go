@@ -245,7 +245,7 @@ func (r *roller) await(ctx context.Context, id chain.LedgerID, judge func(*Repor
 
 // release starts nodes that were held. If all were, the data folder may have been moved meanwhile, and the old path would
 // look like a lost disk. All else stays as it was for a node that is spared.
-func (r *roller) release(ctx context.Context, chosen []*ledger, await bool) error {
+func (r *roller) release(ctx context.Context, chosen []*ledger, order controlRequest) error {
 	written, err := LoadConfig(r.Home)
 	if err != nil {
 		return err
@@ -266,11 +266,15 @@ func (r *roller) release(ctx context.Context, chosen []*ledger, await bool) erro
 	case differs(r.setups.config.Load()) && slices.ContainsFunc(chosen, func(l *ledger) bool { return differs(r.setups.of(l).config) }):
 		return errors.New("the data folder has changed for all nodes; hold them all before you move it, or set it back")
 	}
-	r.fleet.forgetHolds(chosen)
+	release := (*ledger).releaseBrief
+	if !order.Brief {
+		release = (*ledger).release
+		r.fleet.forgetHolds(chosen)
+	}
 	return each(chosen, func(_ int, l *ledger) error {
 		before := l.state().process
-		err := l.release()
-		if started := l.state().process; await && started != before {
+		err := release(l)
+		if started := l.state().process; order.Await && started != before {
 			started.awaitAnswer(ctx)
 		}
 		return err

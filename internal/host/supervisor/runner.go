@@ -84,6 +84,16 @@ func (r *runner) release() error {
 	return r.endHold()
 }
 
+// releaseBrief is release, but leaves an operator's hold as it is.
+func (r *runner) releaseBrief() error {
+	r.acting.Lock()
+	defer r.acting.Unlock()
+	if r.briefHold == nil {
+		return nil
+	}
+	return r.endHold()
+}
+
 // errWaits is why a retired ledger's node has not started, if that is no fault. Only endWait tries again.
 var errWaits = errors.New("it waits")
 
