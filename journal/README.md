@@ -540,7 +540,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
 ### Bugs: operating
 
 - **Keys, rotation and failover:**
-  [rotation-races-its-own-restart](bug-rotation-races-its-own-restart.md), [signer-revives-spent-key](bug-signer-revives-spent-key.md), [signer-undoes-operators-key](bug-signer-undoes-operators-key.md),
+  [rotation-races-its-own-restart](bug-rotation-races-its-own-restart.md), [signer-revives-spent-key](bug-signer-revives-spent-key.md), [signer-undoes-operators-key](bug-signer-undoes-operators-key.md), [replaced-key-unguarded](bug-replaced-key-unguarded.md),
   [abandoned-failover-kills-network](bug-abandoned-failover-kills-network.md), [damaged-signing-key](bug-damaged-signing-key.md), [failed-rotations-hide-restored-key](bug-failed-rotations-hide-restored-key.md),
   [failover-beside-live-host-stops-provider](bug-failover-beside-live-host-stops-provider.md), [failover-guard-has-gaps](bug-failover-guard-has-gaps.md), [failover-publishes-private-api](bug-failover-publishes-private-api.md),
   [gap-lost-signing-key-stops-ledger](bug-gap-lost-signing-key-stops-ledger.md), [lost-key-rotation-kills-network](bug-lost-key-rotation-kills-network.md), [move-after-failover-never-resumes](bug-move-after-failover-never-resumes.md),
@@ -549,6 +549,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
   [wrong-key-not-reported](bug-wrong-key-not-reported.md)
 - **Moving, and addresses:**
   [moved-fails-on-reused-slot](bug-moved-fails-on-reused-slot.md), [backup-brings-its-hold](bug-backup-brings-its-hold.md), [killed-command-leaves-hold](bug-killed-command-leaves-hold.md), [replaced-signer-skips-readers](bug-replaced-signer-skips-readers.md),
+  [command-ends-operators-hold](bug-command-ends-operators-hold.md), [forget-skips-unmet-consumer](bug-forget-skips-unmet-consumer.md),
   [bad-api-address-bricks-validators](bug-bad-api-address-bricks-validators.md), [dead-first-resolver-cuts-off](bug-dead-first-resolver-cuts-off.md), [failed-move-cuts-relay-of-spared](bug-failed-move-cuts-relay-of-spared.md),
   [large-validator-cannot-move](bug-large-validator-cannot-move.md), [move-collides-with-own-ports](bug-move-collides-with-own-ports.md), [moved-validators-strand-halted-consumer](bug-moved-validators-strand-halted-consumer.md),
   [needed-validator-cannot-move](bug-needed-validator-cannot-move.md), [restore-leaves-api-at-dead-host](bug-restore-leaves-api-at-dead-host.md)

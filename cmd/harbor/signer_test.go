@@ -16,6 +16,7 @@ import (
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/signed"
 	"harbor/internal/host/supervisor"
+	"harbor/internal/knownbug"
 )
 
 // sh runs a line of the system's shell in the user's folder.
@@ -128,6 +129,17 @@ func TestAReplacedSignerAsksTheConsumersThatItHasNotMet(t *testing.T) {
 	})
 	s.run("harbor validator hold")
 	replaced.refused("harbor signer moved --forget provider", "has not met cannot be asked")
+}
+
+func TestAValidatorThatMissedALaunchDoesNotForgetTheProviderWhileNobodyAnswers(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --detach")
+	s.run("harbor transfer send --ledger provider --to-ledger quill --from alice --to bob --amount 5 --wait")
+	s.run("harbor devnet down")
+	s.refused("harbor validator moved --forget provider", "quill cannot be asked")
+	require.NoError(t, os.Remove(devnet.ValidatorHome(s.home, "v0").Path("genesis", "1.json")))
+	_, err := s.try("harbor validator moved --forget provider")
+	knownbug.Expect(t, "forget-skips-unmet-consumer", func(t require.TestingT) { require.ErrorContains(t, err, "cannot be asked") })
 }
 
 func TestTwoHomesThatAreRestoredInPlaceDoNotOutvoteASavedBlock(t *testing.T) {
