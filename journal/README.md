@@ -478,7 +478,7 @@ Each `bug-*` file is listed once, without that prefix. Most are fixed. The manua
 - **Statements, batches and the TypeScript client:**
   [booked-pay-hides-later-payment](bug-booked-pay-hides-later-payment.md), [both-homes-refused](bug-both-homes-refused.md), [preview-misses-already-done](bug-preview-misses-already-done.md),
   [two-homes-asset-spelling-pays-twice](bug-two-homes-asset-spelling-pays-twice.md),
-  [batch-calls-void-row-paid](bug-batch-calls-void-row-paid.md), [old-batch-fails-at-late-follower](bug-old-batch-fails-at-late-follower.md),
+  [batch-calls-void-row-paid](bug-batch-calls-void-row-paid.md), [cut-off-holder-confirms-void-row](bug-cut-off-holder-confirms-void-row.md), [old-batch-fails-at-late-follower](bug-old-batch-fails-at-late-follower.md),
   [future-search-since-pays-twice](bug-future-search-since-pays-twice.md), [since-needs-unrelated-predecessor](bug-since-needs-unrelated-predecessor.md), [slow-reader-gets-no-events](bug-slow-reader-gets-no-events.md),
   [two-homes-pay-batch-twice](bug-two-homes-pay-batch-twice.md),
   [batch-stops-with-fast-clock](bug-batch-stops-with-fast-clock.md), [batch-hangs-on-stopped-ledger](bug-batch-hangs-on-stopped-ledger.md), [ts-failed-says-sign-afresh](bug-ts-failed-says-sign-afresh.md),

@@ -184,10 +184,13 @@ func (r outlayReader) checkStands(ctx context.Context, s stretch) error {
 		return nil
 	}
 	last, err := r.ledger.Header(ctx, s.Before-1)
-	if err != nil {
+	if err == nil && last.Header.Time == s.Time {
+		err = checkHeader(ctx, r.ledger, &last.Header)
+	}
+	if err != nil && !errors.Is(err, errAbandoned) {
 		return fmt.Errorf("no node shows whether block %d, at which the last search ended, still stands: %w", s.Before-1, err)
 	}
-	if last.Header.Time != s.Time {
+	if err != nil || last.Header.Time != s.Time {
 		return fmt.Errorf("block %d was replaced after it was read, so %w; run this again", s.Before-1, client.ErrCursorUndone)
 	}
 	return nil

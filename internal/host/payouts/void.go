@@ -26,10 +26,16 @@ func (b *Batch) reopenVoid(ctx context.Context, ledger *client.Ledger) error {
 	}
 	var void []*Payment
 	for _, height := range slices.Sorted(maps.Keys(byHeight)) {
-		holds, err := blockAt(ctx, ledger, height)
+		holds, err := standingBlockAt(ctx, ledger, height, byHeight[height])
+		if errors.Is(err, errAbandoned) {
+			// The node that showed this is now the first to be asked.
+			if again, unread := standingBlockAt(ctx, ledger, height, byHeight[height]); unread == nil {
+				holds, err = again, nil
+			}
+		}
 		if err != nil {
 			// A retired ledger's nodes may be gone for good, and then its last block decides.
-			if lineage, unknown := ledger.Lineage(ctx); unknown == nil && lineage.State == provider.StateRetired {
+			if lineage, unknown := ledger.Lineage(ctx); unknown == nil && lineage.State == provider.StateRetired && !errors.Is(err, errAbandoned) {
 				break
 			}
 			b.unchecked = append(b.unchecked, id)
@@ -49,14 +55,26 @@ func (b *Batch) reopenVoid(ctx context.Context, ledger *client.Ledger) error {
 	return b.markSent()
 }
 
+// standingBlockAt is blockAt, and fails if that would confirm one of the rows by a block that is not shown to stand.
+func standingBlockAt(ctx context.Context, ledger *client.Ledger, height uint64, rows []*Payment) (holds func(*Payment) bool, _ error) {
+	header, holds, err := blockAt(ctx, ledger, height)
+	if err == nil && slices.ContainsFunc(rows, holds) {
+		err = checkHeader(ctx, ledger, header)
+	}
+	return holds, err
+}
+
 // blockAt returns whether the block at a height holds a row's transaction. Of a pruned block only the header is left.
-func blockAt(ctx context.Context, ledger *client.Ledger, height uint64) (holds func(*Payment) bool, _ error) {
-	saved, err := idsAt(ctx, ledger, height)
+func blockAt(ctx context.Context, ledger *client.Ledger, height uint64) (_ *chain.Header, holds func(*Payment) bool, _ error) {
+	header, saved, err := idsAt(ctx, ledger, height)
 	if connect.CodeOf(err) != connect.CodeOutOfRange {
-		return func(p *Payment) bool { return saved[p.ID] }, err
+		return header, func(p *Payment) bool { return saved[p.ID] }, err
 	}
 	pruned, err := ledger.Header(ctx, height)
-	return func(p *Payment) bool { return p.fits(&pruned.Header) }, err
+	if err != nil {
+		return nil, nil, err
+	}
+	return &pruned.Header, func(p *Payment) bool { return p.fits(&pruned.Header) }, nil
 }
 
 // fits reports whether a header may be that of a row's receipt. A block's replacement is later, and usually empty.
@@ -67,13 +85,13 @@ func (p *Payment) fits(header *chain.Header) bool {
 	return header.TxCount > 0 && header.Time <= p.ID.Expiry()
 }
 
-// idsAt returns the ids of a block's transactions.
-func idsAt(ctx context.Context, ledger *client.Ledger, height uint64) (map[chain.TxID]bool, error) {
+// idsAt returns a block's header and the ids of its transactions.
+func idsAt(ctx context.Context, ledger *client.Ledger, height uint64) (*chain.Header, map[chain.TxID]bool, error) {
 	// After an empty page, the next call asks another node.
 	for range len(ledger.Nodes()) + 1 {
 		blocks, err := ledger.Blocks(ctx, client.BlockRange{From: height, Count: 1, Results: true})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if len(blocks) == 0 {
 			continue
@@ -82,11 +100,11 @@ func idsAt(ctx context.Context, ledger *client.Ledger, height uint64) (map[chain
 		for i := range blocks[0].Results {
 			result, err := blocks[0].Result(i)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			saved[result.Tx] = true
 		}
-		return saved, nil
+		return &blocks[0].Header, saved, nil
 	}
-	return nil, errors.New("no node has that block")
+	return nil, nil, errors.New("no node has that block")
 }
