@@ -10,5 +10,6 @@
 We did not let every late preview yield, because a caller's next try would then undo its own set-up.
 
 **Limits.** A preview needs no signature, so its caller can name any sender. While a loop has the first place, previews of different senders can undo each other's set-up of over 7 s. That ends with the loop's minute.
+An independent tester (a model) showed that this is new with the fix. With a set-up of 10 s, one loop and two honest senders, 13 previews failed over 69 s, against 2 before. With two loops and one sender it is the other way round, so the fix was kept.
 
 **Test.** `TestOneSendersLoopingPreviewsLeaveRoomForAnothersSetUp` fails if previews name no sender.

@@ -40,6 +40,24 @@ The same runs were repeated with a36e107c. Since the last table, the path had ga
 The calm median rose by 24 ms, or 2%, and each run was above all three of 0.4.0's. So that is probably a cost, and it has not been traced. Through the freeze the median fell by 16 ms, but one run was again far worse.
 In that run the machine waited 88 s for its host's processors, against 3 to 40 s in the others. Every run saved all 130,000 transactions, and passed the audit.
 
+## After the log of accepted transactions
+
+The path has since gained an unflushed write before each batch's answer, and another rounding of a thin block's shares. The second set also has a timer round that write, and a limit from a far node's first trial of its uplink.
+The benchmark's host was shared this time. The last column is how long the machine waited for its processors, which was 3 to 40 s in most earlier runs.
+
+| Code, and pair | First 9 s | Calm | Frozen | After the thaw | Waited for processors, s |
+| --- | --- | --- | --- | --- | --- |
+| 9850b795, 1 | none, 1,151 | none, 1,191 | none, 1,535 | none, 1,263 | 1,867, 23 |
+| 2 | 1,151, 1,159 | 1,815, 1,151 | 1,479, 1,343 | 1,191, **2,047** | 346, 57 |
+| 3 | 1,167, 1,135 | 1,183, 1,143 | 1,183, **1,487** | 1,239, 1,183 | 44, 49 |
+| a775d4b4, 1 | 1,479, 1,159 | 9,343, 1,175 | 1,503, 1,495 | 1,207, 1,167 | 349, 85 |
+| 2 | 11,903, 1,199 | 5,247, 1,255 | 1,415, 1,399 | 1,183, 1,295 | 289, 187 |
+| 3 | 1,159, 1,159 | 1,159, **1,343** | 1,511, 1,439 | 1,519, 1,263 | 143, 137 |
+
+Release 0.4.0 was starved in four of its six runs, and in the first it saved only 22,570 of 130,000. So these medians show no gain. Only each third pair is a fair comparison.
+Of those two, the calm p99 was once 40 ms better and once 184 ms worse, and the frozen one 304 ms worse and 72 ms better. A cost of a few percent can be neither shown nor ruled out.
+Every run of the new code saved all 130,000 transactions, and passed the audit.
+
 ## Not timed
 
 A quick ledger and the full 1,950 nodes were not timed. One fix has a known price: [a module's ledger has half the work](bug-slow-module-bans-slower-validator.md#the-cost).
