@@ -219,7 +219,7 @@ A "tester" or a "newcomer" is a model that used Harbor as a user would. Its scri
 | [timed-in-turn](timed-in-turn.md) | All that fits one machine, timed again with the builds in turn |
 | [timing-every-feature](timing-every-feature.md) | What timing each feature found to be slow |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of release 0.3.0 cost |
-| [cost-of-the-fixes-in-050](cost-of-the-fixes-in-050.md) | The fixes of 0.5.0 leave a calm ledger's waits as they were |
+| [cost-of-the-fixes-in-050](cost-of-the-fixes-in-050.md) | What the fixes of 0.5.0 cost, calm and through a freeze |
 | [last-checks-of-050](last-checks-of-050.md) | What independent testers found in the last fixes of 0.5.0, and which were undone |
 
 ### Testing and reviews

@@ -12,7 +12,7 @@ A third of Harbor's bugs once came from other fixes. So which of the last fixes 
 | A rolling upgrade from 0.4.0 under load | A quick ledger, a module, an issuer, shared accounts, a remote signer, a retired ledger and a paged state | All 37,524 transactions were saved. Old receipts, records, pages and journals opened, and six ledgers replayed from block 1 |
 | Batches from three homes at once | 179,285 deposits, 65 faults | None was doubled or missing |
 
-The same testers made 14 finds. Five needed a forced `abandon`, and no find lost funds without one.
+The same testers made 14 finds. Five of them needed a forced `abandon`.
 
 ## What the fixes broke
 
@@ -26,7 +26,7 @@ The same testers made 14 finds. Five needed a forced `abandon`, and no find lost
 | [TypeScript's reading ahead](bug-ts-follower-falls-behind-deposits.md) | Doubled the bytes on a thin link, and called on after an abort | Kept and mended |
 | Keeping an operator's key in a remote signer | Left the signer's own key unguarded | Kept and mended |
 
-Each of these had passed its own tests and its author's runs on real processes. The three that were undone all added a new state to a node: a block without signatures, a node that is kept down, and a link that is judged once.
+Each of these had passed its own tests.
 The mends of the last four have had no tester of their own.
 
 ## A seed that moved
