@@ -46,7 +46,7 @@ type SenderOptions struct {
 	// Refused, if set, sees every refusal that any node gives, also one that is tried again.
 	Refused func(*Refusal)
 	// Unchecked reports a success without the proof that no takeover has undone it. That saves a block or two for transactions
-	// that this process has not just signed. Turn it on only if you call Ledger.CheckKept yourself. See journal/bug-sender-calls-undone-payment-saved.md.
+	// that this process has not just signed. Turn it on only if you call Ledger.CheckKept yourself. See journal/bugs/sender-calls-undone-payment-saved.md.
 	Unchecked bool
 }
 

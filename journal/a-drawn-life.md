@@ -35,7 +35,7 @@ That is by design, and its message names the command that then mended it. The st
 | 0.4.0 | `--only retire,replace`, with two seeds that replace the hosts first | Passes |
 | 0.5.0 | 22 whole lives, three of them from 0.4.0 and two with a module | No bug of the product |
 
-Testers had found both bugs of 0.4.0 before, and this was written after reading their reports. It also found [a bug of the load](bug-load-asks-the-slots-new-ledger.md).
+Testers had found both bugs of 0.4.0 before, and this was written after reading their reports. It also found [a bug of the load](bugs/load-asks-the-slots-new-ledger.md).
 The lives ran two to four at once on four cores, while the step `abandon` was still being changed. Four more runs, of seeds 12, 13, 22 and 24, showed flaws of the scenario itself. Those were mended, and only 24 was played whole again.
 
 ## Cost

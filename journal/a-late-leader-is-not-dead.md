@@ -83,5 +83,5 @@ Without the brake, the other changes let one seed among 150 collapse to 0.14 blo
   In a log near capacity, a leader was sent about 300 messages of forwards for each block, and up to twice the bytes that it took. Its own offer was half of a voter's.
 - **Among 150, a leader is asked for shards by 50 to 70 nodes** whose helpers are only slow, and falls 3 to 4 s behind. That probably explains the rounds that are still lost.
 - Nodes on full machines still look for a carrier at nearly every block.
-- [The sudden load beside faulty leaders](bug-known-04-sudden-load-waits.md) broke its bound with 12 of 24 seeds in a trial build. No limit from the uplink left 12, a door that closes slowly 11, and a slow block that counts for less 10. The last two with an offer of 80% of the cores left 5.
-- [Payments that expire as a flood begins](bug-accepted-expires-after-cut.md) were not traced. Before these changes, simulated full links lost 0 of 764, and full machines 2 of 1,038.
+- [The sudden load beside faulty leaders](bugs/known-04-sudden-load-waits.md) broke its bound with 12 of 24 seeds in a trial build. No limit from the uplink left 12, a door that closes slowly 11, and a slow block that counts for less 10. The last two with an offer of 80% of the cores left 5.
+- [Payments that expire as a flood begins](bugs/accepted-expires-after-cut.md) were not traced. Before these changes, simulated full links lost 0 of 764, and full machines 2 of 1,038.

@@ -9,7 +9,7 @@ ledger. It also starts from nothing, so an account that was funded at the launch
 
 **A command of its own.** An index is a node's word on which blocks matter, and deposits must not rest on that. So `events` is unchanged, and
 `history` proves what it can: each line, the opening balance under the first state's root, and that they add up to today's balance. Deriving the
-opening balance backwards would have needed no first state, but then an omitted deposit would only shift the first line. It has since come to [prove that no line is missing](bug-known-13-history-omits-lines.md), and the figures below are those of `--trust-index`.
+opening balance backwards would have needed no first state, but then an omitted deposit would only shift the first line. It has since come to [prove that no line is missing](bugs/known-13-history-omits-lines.md), and the figures below are those of `--trust-index`.
 
 **The index holds heights, not events.** That is 13 bytes for each account in each block, about 50 KB for a loaded block. Each block that matches is then
 read and hashed for its proof. Storing events would be quicker for a busy account, but they could not be verified.

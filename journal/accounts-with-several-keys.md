@@ -36,7 +36,7 @@ So no message was added, and the provider's queues did not change. The bank refu
 At first an invited account could be paid at once, and its invitation never lapsed. An independent tester (a model) left one unopened, had it paid 500, and removed a key at home. That key then opened it with the old keychain and took the funds.
 Now only an open account can be paid, an invitation lapses after a day, and `account show` marks one that names earlier keys. Within that day those keys can still open the account.
 I wrote that they would get only what came with the invitation. A second tester showed that to be wrong: they then control it there, with any later payment, any funds from the ledger's launch, and an issuer's powers.
-Now the home [keeps the keys as they are](bug-invitation-outlives-its-keys.md) for as long as an invitation can be used.
+Now the home [keeps the keys as they are](bugs/invitation-outlives-its-keys.md) for as long as an invitation can be used.
 
 A key's own account can also get a keychain, since an operator's stake cannot move to a new address. There the first key does keep the other ledgers, and the manual says so.
 

@@ -5,13 +5,13 @@ An independent tester (a model) got two wrong answers from that. In both, a clie
 
 ## "Expired" for a payment that was undone
 
-[TypeScript said `ExpiredError`](bug-ts-calls-undone-payment-expired.md) for a payment in a block that a vote gave up, because its search stopped at the recorded end.
+[TypeScript said `ExpiredError`](bugs/ts-calls-undone-payment-expired.md) for a payment in a block that a vote gave up, because its search stopped at the recorded end.
 Go searched on, but said the same whenever no node in reach held the block. "Expired" says that the payment was never saved. A merchant who holds its receipt needs to hear that the receipt is void.
 
 | Option | Verdict |
 | --- | --- |
 | Offer the bytes to every node first, or search past the end | Each finds the block only if its holder answers. If that node is silent, the answer is as wrong as before |
-| Say `unknown` unless a node shows the block | Never wrong, but the block may not exist. The payment would be [unknown for ever](bug-known-11-unknown-for-ever.md), though it is proven not to count |
+| Say `unknown` unless a node shows the block | Never wrong, but the block may not exist. The payment would be [unknown for ever](bugs/known-11-unknown-for-ever.md), though it is proven not to count |
 | Say `undone` in both cases | That says that it was saved, and comes with a receipt |
 | **A status that claims only what is proven** | Chosen: `void`. No block that counts holds it, and a receipt may exist |
 
@@ -33,7 +33,7 @@ Go also goes by the newest block of the provider that it has seen. Otherwise the
 
 The block's own time matters because validators who missed a retirement can add a block for a late packet. That block looks recent, and is past the end.
 
-A running ledger now takes no further call even at 10 s blocks, where half of the answers used to look old. The price was that a halted ledger could not be queried while the provider was down, [which is now mended](bug-halt-without-provider-answers-nothing.md).
+A running ledger now takes no further call even at 10 s blocks, where half of the answers used to look old. The price was that a halted ledger could not be queried while the provider was down, [which is now mended](bugs/halt-without-provider-answers-nothing.md).
 With the default `trust_period`, the provider must be down for a day before a ledger halts for that reason.
 
 Nodes of 0.3.0 give no lease, so their answers are still judged by the 5 s, but silence now fails there too. From version 5 of the rules, which the proof shows, Go demands the lease.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A validator whose downlink had 1.5 times its need [was banned](bug-thin-link-still-bans.md). A log of its requests showed nine copies of one part within 0.7 s. Each copy made the next block later.
+A validator whose downlink had 1.5 times its need [was banned](bugs/thin-link-still-bans.md). A log of its requests showed nine copies of one part within 0.7 s. Each copy made the next block later.
 Those quick requests existed for withholding leaders, and yet withholders cost more than in release 0.3.0.
 
 ## Withholders

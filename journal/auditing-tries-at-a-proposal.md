@@ -1,6 +1,6 @@
 # The audit holds tries at a proposal to the rules
 
-An independent tester (a model) read the audit's check of consent after [proposals began to outlive some failures](bug-officer-vetoes-own-removal.md). It had become looser than the rules.
+An independent tester (a model) read the audit's check of consent after [proposals began to outlive some failures](bugs/officer-vetoes-own-removal.md). It had become looser than the rules.
 
 | It passed | Now |
 | --- | --- |

@@ -12,7 +12,7 @@ spreadsheet, or sorting it, would pay everyone twice. The ledger's id would do t
 file pays nobody until it has another `--memo`. The command says so, and that is the safe way to be wrong.
 
 The likeliest slip is to mend a failed row and run the file again, which makes it a new batch. So the home also notes the path of a file that is
-partly paid, and refuses it with other rows. That was not enough: [batches now compare their rows](bug-gap-changed-batch-pays-twice.md) too.
+partly paid, and refuses it with other rows. That was not enough: [batches now compare their rows](bugs/gap-changed-batch-pays-twice.md) too.
 
 **A damaged journal paid rows again.** A journal takes its first bad record for a torn write and drops the rest, so one flipped bit made all later rows
 look unsent. A second file now holds the journal's size as of the last sending, and a journal that is shorter is refused.

@@ -82,7 +82,7 @@ At that size the case of cuts fails: the median node sent 101 in its worst secon
 
 ## What was not done
 
-- **`Spare` stays.** [A thin link needs it](bug-thin-link-collapses.md), and only nodes that lag while the ledger goes on send it. Nothing was tried in its place.
+- **`Spare` stays.** [A thin link needs it](bugs/thin-link-collapses.md), and only nodes that lag while the ledger goes on send it. Nothing was tried in its place.
 - **Echoes still grow with the set.** If every node of a stalled ledger has a reader, each asks a third of the set every 5 s. That is about 13 messages a second among 150.
 - **A halted ledger's packet** still goes to everyone from each node whose round is stuck.
 - **A restart costs six statuses for each link.** The question that a node sends everyone once it has caught up also tells them that it no longer trails, so it stayed.

@@ -6,7 +6,7 @@ Two bugs let a user sign something other than what they typed. Both came from tr
 
 **The problem.** `[40, 35]` for an array of three shares was signed as 40, 35 and 0. Package json does that without a word, inside the builder's `UnmarshalJSON`.
 Release 0.3.0 probed that code from outside: it changed one piece of the text at a time, up to 17 runs for a field, to see what was read.
-[The last entry about it](bug-builder-pads-array-under-a-rule.md) shows why no probe can be complete.
+[The last entry about it](bugs/builder-pads-array-under-a-rule.md) shows why no probe can be complete.
 
 | Option | Result |
 | --- | --- |

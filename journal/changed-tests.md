@@ -107,12 +107,12 @@ from its head, in order and without a copy. It passed 60 of 60 such runs, with `
 Each was expected to fail, and changed as its bug was fixed.
 
 - `TestAWindowThatFollowsAnotherHasOneOpening` asked the model for one opening without giving it witnesses, which nothing could answer. It now asks the audit, and compares with the real rule.
-- `TestAConsumerKeepsAReserveForALedgerThatLaunchedBeforeVersion4` flooded in the block after the move. It now waits for [the provider's reminder](bug-reserves-miss-old-launches.md), and its consumer moves later than the provider.
+- `TestAConsumerKeepsAReserveForALedgerThatLaunchedBeforeVersion4` flooded in the block after the move. It now waits for [the provider's reminder](bugs/reserves-miss-old-launches.md), and its consumer moves later than the provider.
 - `TestNoReportThatABanHasExcusedIsForgotten` gained a case of 1,011 reports, which come in several packets. Its earlier reports no longer differ in stake.
 
 ## A note that may be a currency
 
-`TestANoteThatMayBeTheRestOfItsAmountIsRefused` demanded that `alice,12,50 days` pays 12. That demand was [the bug](bug-batch-currency-word-pays-other-number.md), since any word can be a ledger's currency.
+`TestANoteThatMayBeTheRestOfItsAmountIsRefused` demanded that `alice,12,50 days` pays 12. That demand was [the bug](bugs/batch-currency-word-pays-other-number.md), since any word can be a ledger's currency.
 The row must now be refused. Two cases that must pass have its place: the same row with a quoted amount, and a note of several words.
 
 ## A ledger's end in TypeScript, after a rotation
@@ -143,7 +143,7 @@ Two older changes were questioned, and both follow a decision about the product:
 
 - The test of a lost signing key no longer sees `rotate-key` refuse, because the command now allows the harmless case.
   `TestALostKeyIsNotReplacedWhileALedgerWaitsForIt` demands the refusal in both harmful ones.
-- `TestAQuorumThatLosesItsRecordsWhileNoVoteGetsThroughWaitsForAnOperator` demands a wait that was once listed as a bug. [No rule can end that wait safely](bug-new-disks-in-a-halt-with-votes.md#why-no-rule-mends-it),
+- `TestAQuorumThatLosesItsRecordsWhileNoVoteGetsThroughWaitsForAnOperator` demands a wait that was once listed as a bug. [No rule can end that wait safely](bugs/new-disks-in-a-halt-with-votes.md#why-no-rule-mends-it),
   and the known issues list it as a limit. The part that could be mended has its own test, which demands that the validators recover. The case that the proof misses has since been reopened.
 
 ## A refusal that comes late
@@ -195,7 +195,7 @@ A model that wrote none of these changes compared each with what it replaced.
 | The retries of `rehearse_test.go` | **Weakened.** 30 trials became any number within three minutes, so a loop that was refused only after its minute of overtime would pass | 30 trials, not counting questions about a child in overtime. `TestARunawayIsRefusedOnceItsSendersWaitIsOver` demands the refusal after 3 s |
 | `TestAStoreOpensHoweverManyFilesItHasSetAside` | Stricter: 12 files for 9, and it checks the blocks and the files | |
 | The audit's `excused_test.go` | A set-up moved into a helper, with the same steps and assertions | |
-| [The mesh's harness](bug-flaky-mesh-harness.md) | As strict | |
+| [The mesh's harness](bugs/flaky-mesh-harness.md) | As strict | |
 | The promise about a late block that hides a takeover | Stronger, since it now excepts only a slow clock. Both clients check the lease by their clock, and a ledger is retired a `maturity_period` after its lease at the earliest | |
 | `TestBidsThatWaitForTheirSendersFundsLeashOthersOnlyBriefly` | It now loses forwards to keep its bids waiting, and asserts the same. It fails if a waiting bid counts as waste in every block, which was planted | |
 | `TestAFileWhoseRowsWereAllRefusedMayChangeOnceTheyHaveExpired` | Its first run no longer goes through the command. `TestOfRunsOfOneFileThatStartTogetherOnlyOneSends` still demands the command's refusal and its marker | |
@@ -206,4 +206,4 @@ A model that wrote none of these changes compared each with what it replaced.
 
 `TestACancelledSeriesHandsBackWhatItSigned` cancels at the first node's first answer. If that node was 500 ms late, the other rightly saved the whole series, so the test asserted on speed.
 It now sends the series to the first node alone, and asserts the same. With one call in eight delayed by about a second, it failed 9 runs of 40 before, and none of 40 since.
-Those delays failed one other test of `client`, `cli` and `payouts`, by [a bug in the command](bug-sign-only-proposal-gives-up-early.md).
+Those delays failed one other test of `client`, `cli` and `payouts`, by [a bug in the command](bugs/sign-only-proposal-gives-up-early.md).

@@ -5,7 +5,7 @@ Later entries change the [door and the credit](accepted-is-saved.md), and [the r
 ## The problem
 
 Harbor answered lateness with more work. Offered ten times what fitted, 15 simulated validators made 0.15 blocks a second
-[on full machines](bug-known-01-full-machines-collapse.md) and 0.10 [on full links](bug-known-08-full-links-collapse.md). Trials with a prototype found four loops:
+[on full machines](bugs/known-01-full-machines-collapse.md) and 0.10 [on full links](bugs/known-08-full-links-collapse.md). Trials with a prototype found four loops:
 
 1. Every entry node could forward several times a block's spare room. One run forwarded 70 MB to save 1.4.
 2. The window assumed capacity: 1.25 MiB a second of any share of the cores, and 640 KiB of any link.

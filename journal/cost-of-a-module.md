@@ -73,6 +73,6 @@ The host now ends the call once Go has printed that it is out of memory. A huge 
 
 ## Slow queries
 
-A module's queries share [three workers](bug-slow-builder-query-starves-reads.md), as a native program's do. On a follower, a query that loops ended after 20 ms, and one that recurses after 2.
+A module's queries share [three workers](bugs/slow-builder-query-starves-reads.md), as a native program's do. On a follower, a query that loops ended after 20 ms, and one that recurses after 2.
 While 24 callers asked for two looping queries without a pause, a third query was answered 35 times of 35, within 95 ms. So it still waits, but fuel bounds the wait.
 A query that is crafted to be slow could take ten times as long as that loop.

@@ -60,4 +60,4 @@ Every run of the new code saved all 130,000 transactions, and passed the audit.
 
 ## Not timed
 
-A quick ledger and the full 1,950 nodes were not timed. One fix has a known price: [a module's ledger has half the work](bug-slow-module-bans-slower-validator.md#the-cost).
+A quick ledger and the full 1,950 nodes were not timed. One fix has a known price: [a module's ledger has half the work](bugs/slow-module-bans-slower-validator.md#the-cost).

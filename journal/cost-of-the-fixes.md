@@ -36,7 +36,7 @@ Later fixes touched a payment's path again: the fee's code, the event `tx:memo`,
 | 3 | Fixed | 607 | 1,103 | 1,038 | 44.8 | 2.2 |
 
 The first run of 0.2.0 waited 285 s of processor time for the host, against under 5 s in all others. Without it, p99 is the same, and the whole machine took 2% to 10% more processor time: 529 to 573 s against 520.
-A supervisor holds 3 MB more, and a consumer's node 2 MB. [A builder's queries](bug-recursive-query-kills-ledger.md) became about a hundred times slower.
+A supervisor holds 3 MB more, and a consumer's node 2 MB. [A builder's queries](bugs/recursive-query-kills-ledger.md) became about a hundred times slower.
 
 ## After the bounds on a stalled height
 
@@ -55,6 +55,6 @@ The whole machine took 530 to 541 s of processor time, against 483 to 610.
 Three more pairs, with `b226d64` on a noisier host, gave a p99 of 1,103, 1,167 and 1,127 ms, against 1,119, 1,111 and 1,111. A consumer's node took 43 to 49 ms/s, against 42 to 48.
 The two slower runs waited 74 and 28 s of processor time for the host, and those of 0.2.0 at most 23.
 Three pairs with `9ec3925`, in which nodes also date blocks by their uptime and clients ask the provider about a takeover, gave 1,103 ms each time, against 1,111, 1,095 and 1,103. The whole machine took 525 to 541 s, against 505 to 589.
-[With 1,950 nodes](bug-restarts-collapse-1950-nodes.md), recovery from restarts is slower than it was.
+[With 1,950 nodes](bugs/restarts-collapse-1950-nodes.md), recovery from restarts is slower than it was.
 
 Not timed: three regions, heavy transfers, whose packets are now trimmed, and queries, which now run on a goroutine of their own.

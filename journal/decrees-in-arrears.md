@@ -1,8 +1,8 @@
 # Refused decrees are repeated beside new ones
 
 **Problem.** Under version 5 of the rules each destination had one cursor, `Told`, which meant both "sent" and "taken". A refusal moved it back. Testers (models) showed four bugs from that:
-[a pause behind freezes](bug-pause-waits-behind-freezes.md), [an end of a pause that never arrives](bug-unpause-stuck-behind-freezes.md),
-[a pause that a full ledger refuses](bug-pause-refused-by-full-ledger.md) and [a warning that comes and goes](bug-asset-show-hides-refused-freeze.md).
+[a pause behind freezes](bugs/pause-waits-behind-freezes.md), [an end of a pause that never arrives](bugs/unpause-stuck-behind-freezes.md),
+[a pause that a full ledger refuses](bugs/pause-refused-by-full-ledger.md) and [a warning that comes and goes](bugs/asset-show-hides-refused-freeze.md).
 
 **Design,** under version 6, in `app/arrears.go`. `Told` only rises. Each block sends a destination, in this order: a forbidding, the newest pause or its end, new rulings, repeats, an allowance and an echo.
 The order of rulings does not matter, since a decree carries its ban's present state.

@@ -25,7 +25,7 @@ A description is a node's word too. A false one cannot invent a recipient, but i
 
 Its hash could have gone into a ledger's terms, where it would be proven. But then marking one field as optional, or adding a
 query, would need a vote of the validators, and ledgers that run today would have none. So clients first asked until two nodes gave
-the same text. Two that lied together still succeeded, and [validators now sign it](bug-false-description.md). A program
+the same text. Two that lied together still succeeded, and [validators now sign it](bugs/false-description.md). A program
 that holds the application uses its own code, and a web page can ship the description.
 
 Queries are worse off: a proof is checked by running the query's code. Plain `harbor` gives the node's answer and says so.

@@ -5,7 +5,7 @@ Neither bug is closed. Simulated figures are means of four seeds with 15 validat
 
 ## Half blocks never drained a queue
 
-A leader that started late took half of its window, so that the ledger would get back on time. A trace of [the sudden load](bug-known-04-sudden-load-waits.md) showed the flaw.
+A leader that started late took half of its window, so that the ledger would get back on time. A trace of [the sudden load](bugs/known-04-sudden-load-waits.md) showed the flaw.
 After a lost turn, blocks held 390 KB of a window of 750, where the load was 560. They still took 440 to 500 ms of a period of 500, and a voter was busy for 60.
 Most of a late block's time is its votes, so the ledger stayed late and its queue grew. Real full machines showed such half blocks too.
 
@@ -65,7 +65,7 @@ A full pool now parses 64 transactions at once without copying them. A request s
 
 A payment that expired had been forwarded three to seven times, so it was not stuck in its own node's queue.
 
-| Tried against [that bug](bug-accepted-expires-after-cut.md) | Seeds with a lapse, of twelve | Lapses, of about 1,550 |
+| Tried against [that bug](bugs/accepted-expires-after-cut.md) | Seeds with a lapse, of twelve | Lapses, of about 1,550 |
 | --- | --- | --- |
 | Nothing, on two builds | 5 and 6 | 7 and 9 |
 | Entry nodes forward short-lived transactions first, on two builds | 1 and 2 | 1 and 3 |

@@ -11,11 +11,11 @@ Two designs were built against the originals of moved homes. This one is f15ac50
 | Older fault tests that had to change | One | Four |
 
 The fork takes several operators who each start a home that they have moved, against the manual, while the holders of later blocks are down. The wait takes only two crashes beside one outage, with three quarters of the power up, which the first promise covers.
-It would also make `validator moved` a habit, and that command is just what switches the doubt off. So the fork stays [an open bug](bug-unread-original-forks.md). No rule mends both, as the argument below shows.
+It would also make `validator moved` a habit, and that command is just what switches the doubt off. So the fork stays [an open bug](bugs/unread-original-forks.md). No rule mends both, as the argument below shows.
 
 ## The design
 
-A signer [went by its record's times of reading and of change](originals-and-rollbacks.md) to notice that it had been copied. That was wrong both ways: [copies left no trace](bug-unread-original-forks.md), and [searches left one](bug-sound-homes-wait.md).
+A signer [went by its record's times of reading and of change](originals-and-rollbacks.md) to notice that it had been copied. That was wrong both ways: [copies left no trace](bugs/unread-original-forks.md), and [searches left one](bugs/sound-homes-wait.md).
 
 One rule replaces it. A process that opens a record for the first time puts it under [R10](rebooted-validators.md), as after a reboot. The times of reading, and the flag with which Harbor avoided leaving them, are deleted.
 
@@ -33,7 +33,7 @@ The disks, the clocks and C's answers are the same in both. So A and B either wa
 | The first after `init`, `moved` or `--forget` | The command leaves a file, `vouched`, which that start removes |
 | That of a validator which makes a quorum with one other that the ledger can do without | One validator's restart must need no operator while one other is down. For all other validators, the rest then hold a third |
 
-[These can still fork](bug-old-home-without-reboot-forks.md).
+[These can still fork](bugs/old-home-without-reboot-forks.md).
 
 ## Other options, by reasoning
 

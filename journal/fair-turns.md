@@ -91,7 +91,7 @@ equal validators that is one block in 50, where the duty is one in 20. Both need
 ## Left open
 
 A ledger on older rules must keep the old schedule, to agree with nodes of the last release. A validator that already leads every
-block there can put off the move to version 3, which a leader of round 0 has to offer. That was [fixed later](bug-known-12-minority-keeps-old-rules.md).
+block there can put off the move to version 3, which a leader of round 0 has to offer. That was [fixed later](bugs/known-12-minority-keeps-old-rules.md).
 
 ## The exact rules of a downtime window
 

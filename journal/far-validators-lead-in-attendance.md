@@ -1,6 +1,6 @@
 # A test demanded attendance that the rules do not aim at
 
-`TestQuickBlocksDoNotOutrunAFarOrSlowValidator` let a validator settle for 24 turns, and demanded three of the next 24. With [less padding](bug-restart-padding-bans-validator.md), one case attended five and then two.
+`TestQuickBlocksDoNotOutrunAFarOrSlowValidator` let a validator settle for 24 turns, and demanded three of the next 24. With [less padding](bugs/restart-padding-bans-validator.md), one case attended five and then two.
 
 That is as designed. A validator [asks for a wait](waiting-for-attendance.md) only once its arrears reach an eighth of the window, and one that has attended well has none. With the old padding and 10 ms more distance, one span of 24 had a single turn.
 To let leaders wait after one missed block, and not seven, did not mend it.

@@ -1,6 +1,6 @@
 # The cheap floods that stay
 
-The README listed these as known and untested. One is [a bug](bug-handshake-flood-outruns-throttle.md). The others follow from choices, for the reasons below. No code changed.
+The README listed these as known and untested. One is [a bug](bugs/handshake-flood-outruns-throttle.md). The others follow from choices, for the reasons below. No code changed.
 
 | Flood | What it costs others | Why it stays |
 | --- | --- | --- |

@@ -20,7 +20,7 @@ An echo goes to a peer only when that peer speaks, and once a second at most, so
 So a clock that is set forward by over a second makes the node's timers fire early once. Neither the simulator nor that test has this effect, since their uptime is their own.
 
 **What is left.** A freeze that ends before the next certificate is overdue by 2 s goes unnoticed, so an answer can be a few seconds old. So can one that trails by the three blocks that are allowed.
-A slow link is no freeze, and this rule did not notice one at all. So [a proof now runs out](bug-slow-link-serves-stale.md).
+A slow link is no freeze, and this rule did not notice one at all. So [a proof now runs out](bugs/slow-link-serves-stale.md).
 
 ## The rules in release 0.4.0
 

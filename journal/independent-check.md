@@ -523,6 +523,6 @@ It missed the other before the corrections too, and caught all 40 in the first r
 ### After the last mend
 
 One more change to recovery followed, in `1655ce7e`. Another model that wrote none of the code repeated the first of these records there, with seed 4127. It had 30 overlapping faults, 46,422 transactions were saved, and all 30 checks that it reached held.
-It also showed that [old disks still vouch for each other](bug-old-disks-vouch-for-each-other.md) in the simulator.
+It also showed that [old disks still vouch for each other](bugs/old-disks-vouch-for-each-other.md) in the simulator.
 
 The simulator does not show the smaller flood. With 30,000 tx/s beside each of three kinds of cut, the medians of five seeds were within 6% before and after the changes. It was not timed again on real processes.

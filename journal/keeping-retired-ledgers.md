@@ -1,7 +1,7 @@
 # Every validator keeps every retired ledger
 
-A retired ledger's blocks and last state used to exist only where its node happened to run. They were lost to [new hosts](bug-new-hosts-lose-retired-ledger.md),
-[leavers](bug-leavers-take-last-state.md), [a reused slot](bug-reused-slot-ends-old-receipts.md), [a full disk](bug-large-slot-reuse.md) and [an old program](bug-unrebuilt-retired-ledger-unreadable.md).
+A retired ledger's blocks and last state used to exist only where its node happened to run. They were lost to [new hosts](bugs/new-hosts-lose-retired-ledger.md),
+[leavers](bugs/leavers-take-last-state.md), [a reused slot](bugs/reused-slot-ends-old-receipts.md), [a full disk](bugs/large-slot-reuse.md) and [an old program](bugs/unrebuilt-retired-ledger-unreadable.md).
 
 Now a supervisor runs a node of each retired ledger that the provider lists. One task for each ledger gets the state at its end, from that node or from other validators, and publishes it.
 This replaces the walk over running nodes, and the single copy before a slot was given away. The task uses the periods that those had.

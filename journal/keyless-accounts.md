@@ -44,7 +44,7 @@ queue. A confirmation is now worth a packet after 30 s.
 - **Dust in 640 currencies made every claim fail,** at about 6 of work each. A claim now pays 64. "The largest first" means
   nothing across currencies, whose issuers choose the unit, and "the lowest ids first" lets fresh dust starve the rest. So running
   ledgers go first, and the others take turns. Every record still has 16 bytes for each currency that ever paid a fee. By the
-  arithmetic of work, a claim with one validator fails near 6,000 currencies, each of which takes an approved launch. That [is an open bug](bug-claims-fail-with-many-currencies.md).
+  arithmetic of work, a claim with one validator fails near 6,000 currencies, each of which takes an approved launch. That [is an open bug](bugs/claims-fail-with-many-currencies.md).
 
 ## The accounts
 

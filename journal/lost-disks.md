@@ -21,9 +21,9 @@ Only the first and last rows were run. The others are by reasoning.
 
 Spin finds no fault in 3,659,069 states when two of four lose their disks at once (one height, two rounds), and a fork without R4.
 
-**A cost during an upgrade.** A wiped validator [waited for an older program that it could not reach](bug-wiped-node-behind-cut-among-old.md), until rule R6.
+**A cost during an upgrade.** A wiped validator [waited for an older program that it could not reach](bugs/wiped-node-behind-cut-among-old.md), until rule R6.
 
-**Later,** peers could say that they are wiped after all, and the fourth option was added to R4 as [rule R5](bug-known-27-wiped-old-set-vouches.md).
+**Later,** peers could say that they are wiped after all, and the fourth option was added to R4 as [rule R5](bugs/known-27-wiped-old-set-vouches.md).
 
 **What R4 does not give.** The two have also forgotten their locks. If they and a third have committed a block that no survivor has flushed yet, they can
 help to certify another in a later round. That is by reasoning: a search with three rounds did not end in 280 s. So a validator that lost data still counts as faulty until it has recovered. [Rule R8](restored-locks.md) later gave the locks back.

@@ -3,8 +3,8 @@
 **The problem.** Release 0.3.0 could share a ledger with programs that knew no `Echo`, `Lost`, `Idle` or roll call. So the engine had a second
 way to do each of those jobs. It disguised an echo as a request for a snapshot at height 0, guessed whether an old peer was hiding a lock, and
 had a whole safety rule, R6, for old peers behind a cut. Those second ways had five bugs of their own:
-[one](bug-old-peers-vouch-over-slow-link.md), [two](bug-older-replay-hides-handover.md), [three](bug-older-peers-behind-cut-halt-never-ends.md),
-[four](bug-follower-of-older-peers-stops.md) and [five](bug-wiped-node-behind-cut-among-old.md). All of it would have had to move when [the engine was split](engine-split.md).
+[one](bugs/old-peers-vouch-over-slow-link.md), [two](bugs/older-replay-hides-handover.md), [three](bugs/older-peers-behind-cut-halt-never-ends.md),
+[four](bugs/follower-of-older-peers-stops.md) and [five](bugs/wiped-node-behind-cut-among-old.md). All of it would have had to move when [the engine was split](engine-split.md).
 
 | Option | Outcome |
 | --- | --- |

@@ -1,7 +1,7 @@
 # One resolver for blocks
 
 **The problem.** Five pieces of code got a late block, and each ignored the others: the stream asked for missing shards, the next leader asked committers, a node with a
-certificate asked its signers, catching up asked by height, and a restart read the log. On a thin link [one block came eight times](bug-thin-link-still-bans.md).
+certificate asked its signers, catching up asked by height, and a restart read the log. On a thin link [one block came eight times](bugs/thin-link-still-bans.md).
 Congestion control would have had to be added to each.
 
 **The design.** Package `resolve` has one search for each height. It tries the log, then shards, then the whole block by its hash, then by height.
@@ -64,7 +64,7 @@ The first also closes a small hole. Validators that claimed a far height had hon
 
 ## What is left
 
-- [A validator on a thin link can still be banned](bug-thin-link-still-bans.md). Its test still fails.
+- [A validator on a thin link can still be banned](bugs/thin-link-still-bans.md). Its test still fails.
 - A node that is too slow to read its links takes the answers that wait there for lost, and asks again. That is most of what remains at 0.05 cores.
 - A late shard is still asked for on a timer, from up to three peers. A carrier also sends a new rider all the parts that it holds, unasked.
 

@@ -6,7 +6,7 @@
 The nodes are those of `servertest`, which can freeze, lag and forge any message. A devnet behind proxies would be slower, and could not make a node lag on demand.
 `make test` needs only Go, so it runs the Go half, and `make web-test` runs the other. The table replaces Go's own tables for entry nodes and for pages of blocks.
 
-**What it showed.** Two differences. The TypeScript client read a status of any size up to 96 MiB, where Go stops at 512 KiB. Both now have [the same limits](bug-answer-decodes-to-gigabytes.md).
+**What it showed.** Two differences. The TypeScript client read a status of any size up to 96 MiB, where Go stops at 512 KiB. Both now have [the same limits](bugs/answer-decodes-to-gigabytes.md).
 
 And on a busy machine, Go gave up a payment as undecided when one node had a full pool and the only other was 200 ms late. It now goes on for its patience, as TypeScript does
 (`TestOneFullPoolDoesNotEndASendWhileTheOtherNodeIsLate`). So a sender who reaches only one of several nodes hears of a full pool after 10 s, and not at once.

@@ -2,7 +2,7 @@
 
 From version 4 of the rules, a holder who leaves during a validator's outage still pays its share of the penalty. The outage begins at its *onset*:
 the first miss after all that the validator attended in the first tenth of the window. An outage that began under earlier rules
-[spares a holder who left before the upgrade](bug-cutoff-in-pause-spares-leavers.md). That was listed as an open bug. It is a limit, and this is why.
+[spares a holder who left before the upgrade](bugs/cutoff-in-pause-spares-leavers.md). That was listed as an open bug. It is a limit, and this is why.
 
 ## The proof
 

@@ -13,7 +13,7 @@ Both signs were rejected before, because a backup leaves them too. But the only 
 A backup of a running home costs nothing, since the next vote is a later write.
 
 **Memory outlasts a rollback.** After each write the signer names it in a symbolic link in `/dev/shm`, its *memo*, before it signs. A record that is behind its memo is a copy.
-A record that equals it is the newest, whatever has happened to the file's times, which also [excuses a `chown` after a kill](bug-new-group-after-kill-stops-network.md). Without a memo, all is as before.
+A record that equals it is the newest, whatever has happened to the file's times, which also [excuses a `chown` after a kill](bugs/new-group-after-kill-stops-network.md). Without a memo, all is as before.
 
 | Other option, by reasoning | Why not |
 | --- | --- |
@@ -34,7 +34,7 @@ A record that equals it is the newest, whatever has happened to the file's times
 - Two more system calls for each write of a record, and no flush. Their time was not measured.
 - One link in `/dev/shm` for each ledger, until the next reboot. The systemd units no longer set `RemoveIPC`, which would delete it at each stop.
 
-[Some old homes still leave no trace](bug-old-home-without-reboot-forks.md).
+[Some old homes still leave no trace](bugs/old-home-without-reboot-forks.md).
 
 ## The signer's own reading
 

@@ -9,7 +9,7 @@ Models that listed the manual's promises found some thirty places where two page
 | A query's budget in a module | Both figures stand | A query gets four times the fuel for each unit of work, which no page said |
 | When to sign afresh | Also after `undone` and `void` | Both clients prove those |
 | Whether every command verifies | Not a status, a preview, or another program's query | Nothing in a block proves the first two, and the command lacks the code for the third |
-| Events with no cursor, at old nodes, or on a halted ledger | The stronger statement | Code was changed: see [predecessors](bug-until-skips-predecessor.md), [old nodes](bug-liars-pose-as-old-nodes.md) and [halts](bug-halt-without-provider-answers-nothing.md) |
+| Events with no cursor, at old nodes, or on a halted ledger | The stronger statement | Code was changed: see [predecessors](bugs/until-skips-predecessor.md), [old nodes](bugs/liars-pose-as-old-nodes.md) and [halts](bugs/halt-without-provider-answers-nothing.md) |
 | Funds for an account without a key | Refused, unless `OnArrival` passes them on | Each page had half of it |
 | Whether `succeeded` is final | Unless operators give up the block | A block that nobody holds cannot be kept |
 | Old data, and punishment | The README names the rolled-back record, and that somebody must see both votes | Neither can be promised without |

@@ -54,7 +54,7 @@ The burst is larger, and among 150 equal validators the mean is about 10 a secon
 
 Forwarding, and a leader's taking of offers, used to need that evidence. They now need only that the node is in touch. Otherwise a leader that nobody reads would make an empty block after each stall.
 
-**This ends [the node on a very far link that never served](bug-clock-step-on-far-link-never-serves.md).** That entry argued that no rule could serve such a node without letting another give stale answers.
+**This ends [the node on a very far link that never served](bugs/clock-step-on-far-link-never-serves.md).** That entry argued that no rule could serve such a node without letting another give stale answers.
 It assumed that a read is answered at once. A read that waits for an echo sent after it came is fresh however long the echo takes. With a delay of 8 s, and stamps that were once 10 s ahead, every read is served once the node has timed an echo.
 
 ## What failed
@@ -96,7 +96,7 @@ The node grows so that both clients can lose their guesses. None of the new dura
 
 ## Cursors that name no ledger
 
-[The earlier entry](bug-provider-cursor-skips-deposits.md) showed that no node can both serve a consumer's cursor without an id and refuse a provider's.
+[The earlier entry](bugs/provider-cursor-skips-deposits.md) showed that no node can both serve a consumer's cursor without an id and refuse a provider's.
 It kept the old cursors working, at the price of skipped deposits. `StreamEvents` now refuses both. A caller adds one field once, and the refusal names it.
 The start needs no id, since it skips nothing. Two of the project's own callers sent such cursors: the explorer and the witness.
 

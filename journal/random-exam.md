@@ -200,7 +200,7 @@ Without the second search's cure for a silent leader, the two cures also fail 7 
 ## What is left
 
 At `27af074`, 498 of 500 seeds that had never been run passed: 11000 to 11499, played once. No promise of safety broke, and neither did Turns or No mark. Seed 11262 has a burst on one
-core while one validator is the only way between two regions, and waited 10.7 s. Seed 11372 is 0.2 s late in the probe, on one core among senders of garbage. The first [is an open bug](bug-burst-across-a-cut-waits.md), and the second was not traced.
+core while one validator is the only way between two regions, and waited 10.7 s. Seed 11372 is 0.2 s late in the probe, on one core among senders of garbage. The first [is an open bug](bugs/burst-across-a-cut-waits.md), and the second was not traced.
 
 Those two were a lucky draw. Another 500 failed eight times on the same engine. At `be7175b`, 494 of 500 fresh seeds passed, from 6383657307581530 on. With the second search's cures, 496 of the same 500 pass. Seeds 566, 569 and 758 still fail, and so does 643, which was not traced.
 Of 500 fresh seeds from 7534383370886273, played once, 499 passed. Seed 7534383370886350 was not traced. At `02da08c`, **497** of 500 fresh seeds passed, from 589003544423432 on. The three break Waits alone, and were not traced. Each has a cut between regions.

@@ -26,9 +26,9 @@ If validators with over two thirds of the power reboot or stay down, and one doe
 
 ## What can still fork
 
-- [Some old homes](bug-old-home-without-reboot-forks.md) on a machine that has not rebooted.
-- A snapshot that [brings back the program of 0.4.0](bug-snapshot-before-upgrade-forks.md) too. The same goes for other systems than Linux, and for a native program or remote signer of 0.4.0.
-- [A founder's snapshot](bug-founders-snapshot-forks.md) from before the others joined, if they do not reach it in time.
+- [Some old homes](bugs/old-home-without-reboot-forks.md) on a machine that has not rebooted.
+- A snapshot that [brings back the program of 0.4.0](bugs/snapshot-before-upgrade-forks.md) too. The same goes for other systems than Linux, and for a native program or remote signer of 0.4.0.
+- [A founder's snapshot](bugs/founders-snapshot-forks.md) from before the others joined, if they do not reach it in time.
 - Rollbacks after which no validator holds the later block.
 
 ## Tests

@@ -47,5 +47,5 @@ But a quorum that has left a round without a lock shows that nothing became fina
 Spin finds that safe with two losses in turn over four rounds (6,183,373 states, too slow for `check.sh`, which has three). It forks if those with a lock count too (`LOCKED_R7`), and that takes the fourth round to show.
 Release 0.3 also counts answers from earlier rounds, so it is still told only by the old rule.
 
-[The bug remains](bug-new-disks-in-a-halt-with-votes.md) while a halted ledger's round cannot end, or while it has a lock and no block. Both need lost votes or a third that is down.
-[A loss after a failover](bug-move-after-failover-never-resumes.md) is unchanged: two of four seats then have no memory, and one liar beside them could hide a final block.
+[The bug remains](bugs/new-disks-in-a-halt-with-votes.md) while a halted ledger's round cannot end, or while it has a lock and no block. Both need lost votes or a third that is down.
+[A loss after a failover](bugs/move-after-failover-never-resumes.md) is unchanged: two of four seats then have no memory, and one liar beside them could hide a final block.

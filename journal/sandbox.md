@@ -5,7 +5,7 @@
 ## The problem
 
 A builder must get every operator to install a native program, and that program can read their keys. In a trial, one transaction on such a ledger got a validator
-slashed on the provider. A loop stops the ledger, [a recursion kills its nodes](bug-recursive-handler-kills-nodes.md), a walk over a Go map splits it, and no user can
+slashed on the provider. A loop stops the ledger, [a recursion kills its nodes](bugs/recursive-handler-kills-nodes.md), a walk over a Go map splits it, and no user can
 safely run the program to verify a query.
 
 This entry covers the sandbox, the build and the test kit. **No ledger launches from a module yet,** so those bugs stay open. [The manual](../docs/modules.md) has the result.

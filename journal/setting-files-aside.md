@@ -2,8 +2,8 @@
 
 ## The problem
 
-A node with a lasting bad sector in its open segment or in `voted` [stayed down](bug-bad-sector-bricks-node.md) until its operator moved the folder away.
-An earlier cure set the file aside, and [was undone](bug-passing-error-stops-ledger.md): an error of five seconds on three of four validators stopped their ledger for good.
+A node with a lasting bad sector in its open segment or in `voted` [stayed down](bugs/bad-sector-bricks-node.md) until its operator moved the folder away.
+An earlier cure set the file aside, and [was undone](bugs/passing-error-stops-ledger.md): an error of five seconds on three of four validators stopped their ledger for good.
 
 That cure failed for two reasons. The files held the votes, so a node without them fell under rule R4. And it put a file back whole, which was impossible once the log had gone one block further.
 [The signer](signer.md) has removed the first reason. A node that lacks blocks which it has signed now only waits for them.
@@ -26,7 +26,7 @@ Copying into a running engine would save that restart, but would add a second wa
 
 ## What it does not do
 
-- A scan ended at a frame whose two heads are both unreadable, until [a later fix](bug-bad-sector-hides-later-blocks.md).
+- A scan ended at a frame whose two heads are both unreadable, until [a later fix](bugs/bad-sector-hides-later-blocks.md).
 - A passing error now costs a fetch of up to 512 blocks, where it used to cost a restart.
 - The `votes` file of release 0.3 is not set aside, since it holds votes until its import.
 - A node on a halted ledger tries up to eight bad pages every 4 s, for as long as the file is there.
@@ -47,4 +47,4 @@ You may delete any such file once the ledger is making blocks and the node has c
 If no other node has the blocks, the ledger waits. A node without new blocks tries the bad sectors every 4 s, and restarts if the error has passed.
 If the error lasts on a ledger's only node, stop that node and put a whole copy of the file in place of the one that was set aside.
 
-A start fails if the disk cannot rename the file. At first it also failed [once eight files of that name were aside](bug-bad-sector-hides-later-blocks.md).
+A start fails if the disk cannot rename the file. At first it also failed [once eight files of that name were aside](bugs/bad-sector-hides-later-blocks.md).

@@ -30,4 +30,4 @@ That lets the questions slow down as a stall lasts, from one for each half secon
 The reach is an added field of `shift.Call`, which 0.4.0 cannot read. A supervisor says in its first order that it takes one, and a signer in a header. Without that it is left out.
 Reaching nobody uses the beat's existing flag, so an older signer acts on it too.
 
-A host that hears its peers and is not heard [was mended later](bug-mute-host-keeps-shift.md).
+A host that hears its peers and is not heard [was mended later](bugs/mute-host-keeps-shift.md).

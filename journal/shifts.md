@@ -69,7 +69,7 @@ A halt ended within 0.5 s of the relays' return, by a block with the standby's v
 The slower signer also led the simulator to a panic that any node could have met: a part's signature came back after the set had shrunk.
 
 **Not explained.** Before the fixes for the returning primary and for silent addresses, a tester saw a ledger that needed every vote stop for 12 to 19 s, after two takeovers in a row.
-Twelve such cuts in namespaces now stop it for at most 2.9 s, and 240 simulated ones for at most 5.0 s. The cause was never found. [A frozen supervisor](bug-frozen-supervisor-keeps-node-linked.md) later gave pauses of that length.
+Twelve such cuts in namespaces now stop it for at most 2.9 s, and 240 simulated ones for at most 5.0 s. The cause was never found. [A frozen supervisor](bugs/frozen-supervisor-keeps-node-linked.md) later gave pauses of that length.
 
 ## What came and went
 
@@ -79,7 +79,7 @@ Twelve such cuts in namespaces now stop it for at most 2.9 s, and 240 simulated 
 | One message and one timer, the beat, between node and signer. Nothing between peers | 11 of the supervisor's 86 methods, into `signingkeys`, `inquiry`, `restartplan` and `diskwatch` |
 
 For a while, replacing a lost key always took `rotate-key --force`, which taught operators to force the fatal case too. The command now asks each ledger for [a proof of its standing](proof-of-standing.md),
-and goes on if that block's certificate lacks the validator. That is 40 lines with no timer, where the old guard polled for a time. A dead consumer still brings a refusal, since it [may need the old key](bug-gap-lost-signing-key-stops-ledger.md).
+and goes on if that block's certificate lacks the validator. That is 40 lines with no timer, where the old guard polled for a time. A dead consumer still brings a refusal, since it [may need the old key](bugs/gap-lost-signing-key-stops-ledger.md).
 
 ## Takeovers that took over 5 s
 

@@ -82,10 +82,10 @@ I guessed that the log would always have those headers. The simulator, whose sig
 
 | Bug | Now |
 | --- | --- |
-| [Two restored backups fork](bug-two-restored-backups-fork.md) | Closed. Its test used to stop at a stale read. The new one forks on 0.3.0, with backups of one block and of five |
-| [Rounds race under R4](bug-restart-on-one-link-races-rounds.md) | Closed. A node under R4 holds its skips like any other, unless the ledger has halted |
-| [New disks in a halt](bug-new-disks-in-a-halt-with-votes.md), and after a failover [no resuming](bug-move-after-failover-never-resumes.md) or [closing](bug-move-after-failover-never-closes.md) | Gone if the record survives. If it is lost too, nobody knows what it held, and those entries show why no rule may guess |
-| [A bad sector](bug-bad-sector-bricks-node.md) | Survived in the record. In the node's open segment or `voted` it still stopped the start, until such files were [set aside](setting-files-aside.md) |
+| [Two restored backups fork](bugs/two-restored-backups-fork.md) | Closed. Its test used to stop at a stale read. The new one forks on 0.3.0, with backups of one block and of five |
+| [Rounds race under R4](bugs/restart-on-one-link-races-rounds.md) | Closed. A node under R4 holds its skips like any other, unless the ledger has halted |
+| [New disks in a halt](bugs/new-disks-in-a-halt-with-votes.md), and after a failover [no resuming](bugs/move-after-failover-never-resumes.md) or [closing](bugs/move-after-failover-never-closes.md) | Gone if the record survives. If it is lost too, nobody knows what it held, and those entries show why no rule may guess |
+| [A bad sector](bugs/bad-sector-bricks-node.md) | Survived in the record. In the node's open segment or `voted` it still stopped the start, until such files were [set aside](setting-files-aside.md) |
 
 ## What it does not give
 

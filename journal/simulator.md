@@ -70,7 +70,7 @@ With three unreliable peers, 150 of 150 seeds then finished within a minute, aga
   set wipes its disks showed otherwise: those nodes are a quorum of the first set, and tell a wiped node that
   nothing has happened yet. It then answers from the genesis until it meets a later validator. It signs
   nothing that conflicts, and a client that passes its last height is not misled. The check therefore
-  holds only within the fault budget of the set that the node asks. [Rule R5](bug-known-27-wiped-old-set-vouches.md) later cured this for nodes that know of their loss.
+  holds only within the fault budget of the set that the node asks. [Rule R5](bugs/known-27-wiped-old-set-vouches.md) later cured this for nodes that know of their loss.
 
 ## Left as it is
 

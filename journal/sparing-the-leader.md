@@ -115,7 +115,7 @@ Every ledger kept a block a second, and every audit passed. The two other ledger
 - **Seed 71071** failed once in an earlier hundred, and passes now only because its run takes another course. A validator had a withholder's block 3.1 s after the others. Shorter steps between its requests changed nothing.
   The doubling wait in `byHashOrShards` is the suspect.
 - [The mend for seed 63123](a-regions-failure.md#two-random-exams) is still not in the code. That seed's kind did not come up in 600 fresh exams.
-- Two known issues remain: [a faulty leader's queue](bug-known-04-sudden-load-waits.md), and [payments that expire at a cut](bug-accepted-expires-after-cut.md).
+- Two known issues remain: [a faulty leader's queue](bugs/known-04-sudden-load-waits.md), and [payments that expire at a cut](bugs/accepted-expires-after-cut.md).
 
 ## A fault of the simulator
 

@@ -6,7 +6,7 @@ Founding the tests' networks on version 5 would have kept the old draw, and hidd
 
 | Test | Failed, of 16 | Why | Now |
 | --- | --- | --- | --- |
-| `TestAValidatorStaysLevelOnALinkThatItsPeersShare` | 7 | [A real bug](bug-thin-link-depends-on-leaders.md) | Runs on eight networks |
+| `TestAValidatorStaysLevelOnALinkThatItsPeersShare` | 7 | [A real bug](bugs/thin-link-depends-on-leaders.md) | Runs on eight networks |
 | `TestAValidatorCatchesUpOnALinkWithLittleToSpare` | 3 | The same | The same |
 | `TestALongQueueStaysWithALateLeaderUntilItsNodeSkips` | 7 | The next round's leader also led the next block, and was rightly sent transactions for that | Starts at a height where it does not |
 | `TestAValidatorThatWasNotNeededForASkipIsNotTakenForDead` | 11 | A bystander that collects skips speaks by passing on their certificate, which the test dropped | Lets that one message through |
@@ -14,7 +14,7 @@ Founding the tests' networks on version 5 would have kept the old draw, and hidd
 | `TestADamagedPageIsFetchedFromPeersAndTheRestKept` | 5 | All pages were sound after the restart, so none had to be fetched | Damages two more stretches |
 | `TestFastPathAfterAFullBlockABacklogBuriesNoLeader` | 2 | It called 2,247 forwards "sent again", though the next block took 2,519 | Allows no more forwards than that block took. That replaces both half the backlog and three times the block |
 
-The last five then passed on all 16. The eighth was the expected failure for [old disks](bug-old-disks-vouch-for-each-other.md), whose one seed stopped showing the bug.
+The last five then passed on all 16. The eighth was the expected failure for [old disks](bugs/old-disks-vouch-for-each-other.md), whose one seed stopped showing the bug.
 Any test that names a seed for its scene has that weakness at each new version of the rules.
 
 ## Three longer tests
@@ -23,9 +23,9 @@ Any test that names a seed for its scene has that weakness at each new version o
 
 | Test | What the new leaders gave | Fails on 0.4.0, of 6 |
 | --- | --- | --- |
-| `TestAnOverloadedLedgerSavesWhatItsNodesAccept`, across a cut | 1 of 16 accepted payments expired. So [that bug](bug-accepted-expires-after-cut.md) is not confined to the time before a cut is noticed | 1 |
-| `TestFrozenLeadersInASuddenLoadKeepWaits` | A wait of 3,228 ms, where 2,787 are allowed. It is [the queue of a faulty turn](bug-known-04-sudden-load-waits.md) by its scene, and was not traced | 1 |
-| `TestNoFaultMakesEveryoneTalkToEveryone`, with cuts | [105 messages in a second](bug-cut-makes-many-talk.md), where 100 are allowed | 3 |
+| `TestAnOverloadedLedgerSavesWhatItsNodesAccept`, across a cut | 1 of 16 accepted payments expired. So [that bug](bugs/accepted-expires-after-cut.md) is not confined to the time before a cut is noticed | 1 |
+| `TestFrozenLeadersInASuddenLoadKeepWaits` | A wait of 3,228 ms, where 2,787 are allowed. It is [the queue of a faulty turn](bugs/known-04-sudden-load-waits.md) by its scene, and was not traced | 1 |
+| `TestNoFaultMakesEveryoneTalkToEveryone`, with cuts | [105 messages in a second](bugs/cut-makes-many-talk.md), where 100 are allowed | 3 |
 
 All three keep their seeds and bounds, and are expected to fail. No fix has been tried.
 

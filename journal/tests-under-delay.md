@@ -111,4 +111,4 @@ Other programs were reading the same disk heavily, so the full checks alone are 
 
 The punctual packages are also compiled before any of them runs, and only a few run at once. Three tests of `client` failed just while a compiler filled their cores.
 
-[The tests that failed meanwhile](bug-flaky-slow-flushes.md) were mended too.
+[The tests that failed meanwhile](bugs/flaky-slow-flushes.md) were mended too.

@@ -24,7 +24,7 @@ The tip is a floor for a successor and never a ceiling.
 | Have the supervisor keep the successor's first state | It would hold the whole state in memory twice. It streams the node's snapshot to the disk, and the command converts that |
 | Refuse an older application version on the provider | After a vote for a version that never existed, no successor could ever run. The refusal is in `approve`, where `--force` lifts it |
 | Let `--force` alone lift the floor | Operators who approve from another host pass it every time. Giving up blocks takes `--force` and `--state` together |
-| Let a retired ledger make one last hand-over, to prove expiries | See [known-11](bug-known-11-unknown-for-ever.md) |
+| Let a retired ledger make one last hand-over, to prove expiries | See [known-11](bugs/known-11-unknown-for-ever.md) |
 
 ## What is left
 
@@ -32,7 +32,7 @@ The tip is a floor for a successor and never a ceiling.
   A ledger whose set was paid under version 3 has no tip. Validators' own copies still give both a successor.
 - A header below the tip needs a node for its ancestors. Validators stop a retired ledger's node when a new ledger takes its ports.
 - A validator that approves from another host compares with the nodes that answer and with the tip, and not with its own disk.
-- A state's file was fetched only up to 4 GiB, though a vote could allow a larger state. That is [mended](bug-state-over-1gib-cannot-be-fetched.md).
+- A state's file was fetched only up to 4 GiB, though a vote could allow a larger state. That is [mended](bugs/state-over-1gib-cannot-be-fetched.md).
 
 ## Funds and successors, case by case
 

@@ -54,4 +54,4 @@ That shows only that the code works on real TCP.
 - **Asking any carrier for shards first** put a validator on a thin link five blocks behind. Only one that was chosen by distance is asked so.
 - **The first guess was that credit was lost.** At this load a rider's share is several times what it sends.
 - **Entry nodes aim past a block** when its parent is late, and do not send again if it then turns out to be within reach. That cost 2.4 s in one trace. A first form of the cure broke "fair turns" on full links. A second, for nodes without a queue, is not in the code.
-- **Payments still expire on full links.** Of those accepted from 5 s after a cut, some did in 2 seeds of 16 before, and in 1 now. There a rider took its link for thin. [The known bug](bug-accepted-expires-after-cut.md) stays open.
+- **Payments still expire on full links.** Of those accepted from 5 s after a cut, some did in 2 seeds of 16 before, and in 1 now. There a rider took its link for thin. [The known bug](bugs/accepted-expires-after-cut.md) stays open.

@@ -10,8 +10,8 @@ A quorum of closings proves which block was the last. But the closings lived onl
 - They went with the nodes. Once a new ledger took the ports, nothing served them.
 
 Over twenty entries of this journal touch on closings, and several mend an earlier mend. Four bugs were still open:
-[unknown for ever](bug-known-11-unknown-for-ever.md), [a leaver called safe too early](bug-leaver-never-safe-after-stayers-failover.md),
-[a slot taken before the closing](bug-slot-taken-before-closing.md) and [a ledger that can never be closed](bug-move-after-failover-never-closes.md).
+[unknown for ever](bugs/known-11-unknown-for-ever.md), [a leaver called safe too early](bugs/leaver-never-safe-after-stayers-failover.md),
+[a slot taken before the closing](bugs/slot-taken-before-closing.md) and [a ledger that can never be closed](bugs/move-after-failover-never-closes.md).
 
 ## The design
 
@@ -112,7 +112,7 @@ A test that awaited two closings failed once. We forced the suspected state: one
 The other two were locked on a block that was not final, rule S5 kept them from closing, and the test failed with the same message. A vote and a takeover worked from there.
 
 The return of both validators after the retirement does not help. Nobody votes on a retired ledger, so the locked block never becomes final, and only a vote can end the ledger.
-Letting validators finish a locked block after the retirement might mend that. That [has since been built](bug-retired-under-a-lock.md).
+Letting validators finish a locked block after the retirement might mend that. That [has since been built](bugs/retired-under-a-lock.md).
 
 ## What cannot be mended
 
@@ -121,7 +121,7 @@ In one history A, B and D committed a further block, which C never saw and D hid
 So a rule that ends the ledger in the second history loses a saved block in the first. This is why B must not close, and why only a vote can decide. The vote says in the record that it was one.
 
 **A leaver may still hold the only copy of the last state.** If those who leave are a quorum by themselves, their closings end the ledger while every validator that stays is down.
-To wait for one who stays is the bug that this replaced, since that one may never run the ledger again. The manual tells leavers to keep their data until the ledger has a successor. This [has since been mended](bug-leavers-take-last-state.md).
+To wait for one who stays is the bug that this replaced, since that one may never run the ledger again. The manual tells leavers to keep their data until the ledger has a successor. This [has since been mended](bugs/leavers-take-last-state.md).
 
 **If every copy of the recorded state is lost, the ledger can have no successor.** A quorum held it when it closed, and `consumer end` votes only for a state that it has at hand.
 

@@ -50,7 +50,7 @@ transfers from the first consumer to the second for 20 s. Another sent one trans
 
 - A flood's first burst, up to 10,922, still costs others one to three blocks, and a flood that pauses can burst again. A smaller
   share would shorten that, and would fail an honest 2,000 a second where confirmations are slow. Nothing was measured across regions.
-- Many accounts that flood many destinations at once cannot be told from load, and version 4 [keeps room for the other destinations](bug-known-19-transfer-flood-fails-others.md).
+- Many accounts that flood many destinations at once cannot be told from load, and version 4 [keeps room for the other destinations](bugs/known-19-transfer-flood-fails-others.md).
 - A flood costs its sender failures and their fees. On a ledger without fees it costs no money.
 
 ## Telling where a transfer is

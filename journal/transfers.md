@@ -98,7 +98,7 @@ runs none of the application's code.
 ## Left open
 
 - Whoever can reach the leaders' API can offer packets that carry few transfers, ahead of the honest relay's. The pool
-  prefers the longer proof of one header, which stops an accident but not an adversary. [That was later shown, and mended](bug-bare-packets-hold-back-transfers.md).
+  prefers the longer proof of one header, which stops an accident but not an adversary. [That was later shown, and mended](bugs/bare-packets-hold-back-transfers.md).
 - An arrival pays nothing on its destination. That is why arrivals may fill only three quarters of its state.
 
 ## Sources

@@ -1,8 +1,8 @@
 # Waiting for attendance
 
 A block records only commits of its parent, and a validator must attend 5% of blocks or be banned. So one whose commit is always a little late was banned though it signed everything.
-Four reports came to this: [two](bug-distant-validator-banned.md) by [distance](bug-far-validator-never-attends.md), one by [a slow disk](bug-slow-disk-never-attends.md) and one by
-[a restart](bug-far-validator-never-rejoins.md).
+Four reports came to this: [two](bugs/distant-validator-banned.md) by [distance](bugs/far-validator-never-attends.md), one by [a slow disk](bugs/slow-disk-never-attends.md) and one by
+[a restart](bugs/far-validator-never-rejoins.md).
 
 ## The options
 
@@ -60,10 +60,10 @@ Where nobody asks, nothing waits. The default exam's calm and cut phases are the
 
 - Of the random exam's seeds 1 to 24, seed 23 now breaks its bound on waits: 6 of 557 transactions are late, with 2,332 ms against 2,044. The first guess was the long wait, which led to the rule on arrears, but that changed nothing.
   Its trace shows no long wait. The run parts from the old one by a millisecond 20 s earlier, and the late transactions meet a fresh cut. About one seed in a hundred broke that bound before; too few were run to compare the rates.
-  It was later traced to [an older fault](bug-overtaken-validator-not-told.md), which is fixed.
+  It was later traced to [an older fault](bugs/overtaken-validator-not-told.md), which is fixed.
 - After a restart it attended nothing at 600 ms with blocks of 10 ms, or at 1,500 ms with blocks of 100 ms. Among four, 450 ms was already too far for blocks of 10 ms. A node fetches at most 32 blocks in a round trip, so it probably
   never catches up there. That was not traced. Nor does one attend whose flush is longer than the interval. The manual states both limits.
-- `Late` goes only over direct links. A validator that is both late and behind a cut from most leaders gets no long wait. That was [mended later](bug-late-behind-a-cut-banned.md).
+- `Late` goes only over direct links. A validator that is both late and behind a cut from most leaders gets no long wait. That was [mended later](bugs/late-behind-a-cut-banned.md).
 - A validator that lives on the waits misses seven blocks in eight, so the supervisor's warning of downtime stays on. That is meant: it is near the limit, and slows the ledger.
 - The first draft put the warning in the engine's `Problem`, which the simulator takes for a node that has stopped. It is a field of its own, and the node adds it to the problem.
 - The first tests gave the late validator an equal stake. Four of six cases then passed without the fix, because it recorded itself in the blocks that it led.

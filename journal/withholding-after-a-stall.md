@@ -1,6 +1,6 @@
 # Transfers are withheld after a stall
 
-Operators can give up a block whose transfers another ledger has taken. The block that replaces it gives the same numbers to [new transfers, which were lost](bug-abandon-loses-later-transfer.md).
+Operators can give up a block whose transfers another ledger has taken. The block that replaces it gives the same numbers to [new transfers, which were lost](bugs/abandon-loses-later-transfer.md).
 Nothing in a ledger's state shows that a block was replaced. But the replacement is always late, since nodes must first lose their data and operators must act.
 
 So after any block that comes over `block_interval` and 3 s after its parent, a ledger keeps its new transfers in a collection of their own, each with its time. Relays bring the reader's counts at once.
@@ -12,7 +12,7 @@ Every reader also records the time of the block from which it last took a transf
 The provider reads a consumer's withheld transfers too, unless the one before has a used number. So a ledger needs no later block to get them out. A consumer reads only what the provider has released.
 A header from after the latest stall ends the withholding.
 
-The first design went by counts alone, and hid withheld transfers from every reader. It [froze a ledger's last exits](bug-stall-freezes-last-exits.md), and could [pay a transfer twice](bug-abandoned-release-pays-and-returns.md).
+The first design went by counts alone, and hid withheld transfers from every reader. It [froze a ledger's last exits](bugs/stall-freezes-last-exits.md), and could [pay a transfer twice](bugs/abandoned-release-pays-and-returns.md).
 
 | Other option, by reasoning only | Verdict |
 | --- | --- |
@@ -25,7 +25,7 @@ The first design went by counts alone, and hid withheld transfers from every rea
 **The threshold** is new and replaces none. A false alarm only delays transfers, so it is low. It assumes that no quorum of operators replaces a block within that time of its parent,
 and that the reader has taken the lost block's packet by then or never does.
 
-The block that sorts out used numbers may [itself be read and given up](bug-second-abandon-loses-transfer.md). A reader on version 5 of the rules records no time, and [can be paid twice](bug-older-reader-paid-twice.md).
+The block that sorts out used numbers may [itself be read and given up](bugs/second-abandon-loses-transfer.md). A reader on version 5 of the rules records no time, and [can be paid twice](bugs/older-reader-paid-twice.md).
 
 **Cost.** After a stall, the provider's transfers wait for one more packet from the other side, one or two blocks. That block moves all that was withheld. Each transfer reads one more value.
 A block that takes transfers writes one more for each sender, and each proof of transfers holds one more.

@@ -34,7 +34,7 @@ func TestABrokenRuleFailsTheCommandByName(t *testing.T) {
 	file := filepath.Join(string(h), "schedule")
 	require.NoError(t, os.WriteFile(file, []byte("phase calm 2s"), 0o600))
 	// No engine could keep the bound, which knows nothing of an uplink that is thinner than the load.
-	// Other seeds may end sooner, at the open bug in journal/bug-backlog-passed-by-on-thin-links.md.
+	// Other seeds may end sooner, at the open bug in journal/bugs/backlog-passed-by-on-thin-links.md.
 	out, failure := run(t.Context(), h, "sim", "exam", "--judge", "--seed", "2", "--validators", "4", "--cores", "1", "--placement", "one-machine",
 		"--uplink", "1", "--rate", "2000", "--scale", "100", "--schedule", file)
 	require.Contains(t, failure, `breaks the rule "Waits"`)

@@ -33,7 +33,7 @@ func Expect(t Test, bug string, promise func(require.TestingT)) {
 		t.Fatalf("the known bug %s no longer shows: make this a plain test, and take it off docs/known-issues.md", bug)
 		return
 	}
-	t.Skipf("expected to fail, see journal/bug-%s.md: %s", bug, strings.Join(broken, "\n"))
+	t.Skipf("expected to fail, see journal/bugs/%s.md: %s", bug, strings.Join(broken, "\n"))
 }
 
 type failures []string

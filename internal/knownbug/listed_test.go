@@ -31,7 +31,7 @@ func TestTheManualListsTheBugsThatTestsExpect(t *testing.T) {
 		}
 		source, err := fs.ReadFile(project, path)
 		note(expected, `knownbug\.Expect\(\w+, "(.+?)"`, string(source))
-		note(expected, `todo: "journal/bug-([\w-]+)\.md"`, string(source))
+		note(expected, `todo: "journal/bugs/([\w-]+)\.md"`, string(source))
 		return err
 	}))
 	page, err := fs.ReadFile(project, "docs/known-issues.md")
@@ -39,6 +39,6 @@ func TestTheManualListsTheBugsThatTestsExpect(t *testing.T) {
 	_, section, found := strings.Cut(string(page), "\n## Open bugs\n")
 	require.True(t, found)
 	section, _, _ = strings.Cut(section, "\n## ")
-	note(listed, `journal/bug-(.+?)\.md`, section)
+	note(listed, `journal/bugs/(.+?)\.md`, section)
 	require.Equal(t, slices.Sorted(maps.Keys(expected)), slices.Sorted(maps.Keys(listed)))
 }

@@ -15,7 +15,7 @@ import (
 // Two homes may pay one batch at once, and neither can see what the other has in a pool. So the ledger's time is cut into
 // windows, within which every home makes the same transaction for a row. It expires with its window, and a run signs for
 // a window only once it has searched every block of the earlier ones. Of transactions that differ only in their fee, its
-// payer or their try, a ledger lets one succeed, since a window ends at a whole minute. See journal/bug-two-homes-pay-batch-twice.md.
+// payer or their try, a ledger lets one succeed, since a window ends at a whole minute. See journal/bugs/two-homes-pay-batch-twice.md.
 const (
 	window = chain.Time(client.DefaultLifetime / time.Millisecond)
 	// leastLeft is the part of a window in which a transaction would hardly be saved.
