@@ -18,7 +18,9 @@ const (
 	// GuardedRules tie a change of keys to the keys that it replaces, charge a module for all that it makes a
 	// node do, and let no order of arrival change a penalty or hold back a pause.
 	GuardedRules uint32 = 6
-	NewestRules         = GuardedRules
+	// WideRules make room for 300,000 transactions in a block, and bound what one ledger can add to another's state.
+	WideRules   uint32 = 7
+	NewestRules        = WideRules
 )
 
 // EventRules is the kind of the event in a block that moves its ledger to newer rules. Its Subject
