@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"time"
@@ -21,6 +23,7 @@ import (
 type loadFlags struct {
 	load.Config
 	rate             float64
+	climb            []float64
 	rates            map[string]string
 	ledgers, entries []string
 	start            moment
@@ -39,6 +42,7 @@ Waits are rounded up by under 1%. A transaction that is never saved waits for ev
 9007199254740991. latest_send_ms is the most that the load itself fell behind its plan. stake_lag runs from
 a stake change's block until every loaded consumer has a block signed with it.`,
 		Example: `  harbor-lab load --rate 2000 --duration 60s --ledger quill
+  harbor-lab load --climb 60000,80000,100000 --duration 10s --ramp 2s --ledger quill
   harbor-lab load --rate 200 --rate-of quill=20000 --share 3 --shares 150 --start 1800000000 --summary share.summary`,
 		RunE: func(command *cobra.Command, _ []string) error { return l.load(command.Context(), &f) },
 	}
@@ -49,7 +53,11 @@ a stake change's block until every loaded consumer has a block signed with it.`,
 	flags.StringVar(&f.Signers, "signers", "", "sign by session, two-keys or passkey, from 1,000 accounts that first get those keys")
 	flags.BoolVar(&f.Uniform, "uniform", false, "draw every account equally often, and not by Zipf's law")
 	flags.TextVar(&f.NewPayees, "new-payees", f.NewPayees, "the `percentage` of payments that open a new account")
-	flags.DurationVar(&f.Duration, "duration", f.Duration, "how long to send for")
+	flags.TextVar(&f.OnePayee, "one-payee", f.OnePayee, "the `percentage` of payments that go to one account")
+	flags.DurationVar(&f.Duration, "duration", f.Duration, "how long to send for, at each rate")
+	flags.Float64SliceVar(&f.climb, "climb", nil, "send at these `rates` in turn, in place of --rate, until one breaks --bound")
+	flags.DurationVar(&f.Bound, "bound", f.Bound, "the p99 that every ledger must keep at each rate of --climb")
+	flags.DurationVar(&f.Ramp, "ramp", 0, "how long each rate takes to be reached, which --climb does not judge")
 	flags.StringSliceVar(&f.ledgers, "ledger", nil, "the ledgers to load, by `name` (default all)")
 	flags.StringVar(&f.history, "history", "", "record every outcome in this `file`, for audit")
 	flags.StringVar(&f.summary, "summary", "", "write per-second figures to this `file`, for report")
@@ -61,6 +69,7 @@ a stake change's block until every loaded consumer has a block signed with it.`,
 	flags.DurationVar(&f.Drain, "drain", f.Drain, "how long to wait for the last receipts")
 	entryFlag(command, &f.entries)
 	seedFlag(command, &f.Seed)
+	command.MarkFlagsMutuallyExclusive("rate", "climb")
 	return command
 }
 
@@ -70,6 +79,8 @@ func (l lab) load(ctx context.Context, f *loadFlags) (err error) {
 		return err
 	}
 	defer net.Close()
+	f.setSteps()
+	debug.SetGCPercent(loadGCPercent)
 	if err := l.aim(ctx, &f.Config, func() error { return f.Aim(ctx, net, f.ledgers, f.rate) }); err != nil {
 		return err
 	}
@@ -101,10 +112,31 @@ func (l lab) load(ctx context.Context, f *loadFlags) (err error) {
 		err = summary.Save(f.summary)
 	}
 	report := summary.Report(summary.Whole(), f.timeline)
-	return cmp.Or(l.Print(report, report.Describe), err, ctx.Err())
+	climbed := run.Climbed()
+	printed := struct {
+		*figures.Report
+		Climb *figures.Climb `json:"climb,omitempty"`
+	}{report, climbed}
+	return cmp.Or(l.Print(printed, func(w io.Writer) {
+		report.Describe(w)
+		climbed.Describe(w)
+	}), err, ctx.Err())
+}
+
+// setSteps turns the rates of --climb into multiples of the first.
+func (f *loadFlags) setSteps() {
+	if len(f.climb) == 0 {
+		return
+	}
+	f.rate, f.Duration = f.climb[0], f.Duration*time.Duration(len(f.climb))
+	for _, rate := range f.climb {
+		f.Steps = append(f.Steps, rate/f.rate)
+	}
 }
 
 const (
+	// loadGCPercent trades memory for processor time: all that a load allocates lives for about a second.
+	loadGCPercent = 300
 	// A load outlasts outages once it runs, so a short one at its start must not end it either.
 	aimFor   = 30 * time.Second
 	aimEvery = 250 * time.Millisecond

@@ -16,6 +16,8 @@ type Block struct {
 	LateTxs int `json:"late_txs"`
 	// Pulls counts the requests for missing shards.
 	Pulls int `json:"pulls"`
+	// Bound is a word or two for what kept the block from being larger, such as "no more waited". Only its leader knows.
+	Bound string `json:"bound,omitempty"`
 
 	// Stamp is the time in the block's header.
 	Stamp chain.Time `json:"stamp"`

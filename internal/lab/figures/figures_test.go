@@ -112,3 +112,17 @@ func FuzzSummary(f *testing.F) {
 		}
 	})
 }
+
+func TestAClimbsHighestRateIsTheLastBeforeAnyLedgerBreaksOrLeavesOneUnsaved(t *testing.T) {
+	ledger := func(p99, saved uint64) LedgerReport {
+		return LedgerReport{Span: Span{Sent: 1000, Saved: saved, Waits: Waits{P99Ms: p99}}}
+	}
+	good := ledger(1500, 1000)
+	for _, bad := range []LedgerReport{ledger(1501, 1000), ledger(900, 999), {}} {
+		climb := Climb{BoundMs: 1500}
+		for i, second := range []LedgerReport{good, good, bad, good} {
+			climb.Add(uint64(i+1), &Report{Ledgers: []LedgerReport{good, second}})
+		}
+		require.EqualValues(t, 2, climb.Highest.Rate)
+	}
+}

@@ -44,6 +44,9 @@ func (r *Report) Describe(table io.Writer) {
 		fmt.Fprintf(table, "%d timed transfers reached their destination after: p50 %s, p99 %s, max %s ms\n",
 			t.Timed, Milliseconds(t.P50Ms), Milliseconds(t.P99Ms), Milliseconds(t.MaxMs))
 	}
+	if r.GeneratorMicros > 0 {
+		fmt.Fprintf(table, "The generator itself used %.1f µs of processor time for a transaction.\n", r.GeneratorMicros)
+	}
 	if r.Merged != r.Shares {
 		fmt.Fprintf(table, "These figures count %d shares of a load that has %d.\n", r.Merged, r.Shares)
 	}

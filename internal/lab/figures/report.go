@@ -83,6 +83,8 @@ type Report struct {
 	Ledgers   []LedgerReport `json:"ledgers"`
 	StakeLag  *StakeLag      `json:"stake_lag,omitempty"`
 	Transfers *Transfers     `json:"transfers,omitempty"`
+	// GeneratorMicros is the processor time that the load itself used for a transaction, whatever the window.
+	GeneratorMicros float64 `json:"generator_us_per_tx,omitempty"`
 }
 
 // Whole returns the window of the whole load.
@@ -95,7 +97,9 @@ func (s *Summary) Report(window Window, timeline bool) *Report {
 	if timed := s.span(&Ledger{Seconds: s.Transfers}, nil, window); timed.Sent > 0 {
 		report.Transfers = &Transfers{timed.Sent, timed.Waits}
 	}
+	var sent uint64
 	for _, ledger := range s.Ledgers {
+		sent += s.span(ledger, nil, s.Whole()).Sent
 		sightings := ledger.sightings()
 		line := LedgerReport{
 			Name: ledger.Name, Span: s.span(ledger, sightings, window),
@@ -107,6 +111,7 @@ func (s *Summary) Report(window Window, timeline bool) *Report {
 		}
 		report.Ledgers = append(report.Ledgers, line)
 	}
+	report.GeneratorMicros = float64(s.BusyMs*10_000/max(sent, 1)) / 10
 	return report
 }
 

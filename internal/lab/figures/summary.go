@@ -27,6 +27,8 @@ type Summary struct {
 	Ledgers    []*Ledger `max:"1024"`
 	// Transfers has the waits of a sample of transfers, until they were certified at their destination.
 	Transfers []Second `codec:"added"`
+	// BusyMs is the processor time that the generators themselves used.
+	BusyMs uint64 `codec:"added"`
 }
 
 // A Ledger is the measurements of one ledger. It is not safe for concurrent use.
@@ -145,6 +147,7 @@ func (s *Summary) Merge(other *Summary) {
 	s.Merged, s.Shares = s.Merged+other.Merged, max(s.Shares, other.Shares)
 	s.Start, s.End = min(s.Start, other.Start), max(s.End, other.End)
 	s.AddTransfers(other.Transfers)
+	s.BusyMs += other.BusyMs
 	for _, from := range other.Ledgers {
 		into := s.Ledger(from.Name)
 		into.LatestSendMs = max(into.LatestSendMs, from.LatestSendMs)

@@ -31,6 +31,7 @@ func (c *Config) Aim(ctx context.Context, net *netview.Network, names []string, 
 	founders := NewAccounts(0, nil)
 	if plan != nil {
 		founders = NewAccounts(plan.Accounts, plan.AccountKey)
+		founders.areDisposable = true
 	}
 	for _, ledger := range ledgers {
 		served := len(ledger.Nodes()) > 0

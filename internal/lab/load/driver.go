@@ -22,7 +22,7 @@ const maxStories = 1 << 16
 type driver struct {
 	run      *Run
 	target   Target
-	sender   *client.Sender
+	senders  []carrier
 	entries  popularity
 	stories  chan story
 	inFlight atomic.Int64
@@ -51,11 +51,17 @@ func startDriver(r *Run, target Target, http *http.Client) *driver {
 		entries: newPopularity(len(target.Ledger.Nodes()), rand.New(rand.NewPCG(config.Seed, ^uint64(target.Ledger.Domain().Ledger)))),
 		figures: r.summary.Ledger(target.Ledger.Name()), seen: map[chain.Header]bool{}, newBlock: sleep.NewBell(),
 	}
-	d.sender = target.Ledger.NewSender(client.SenderOptions{Persist: !config.Impatient, Refused: d.countRefusal, Unchecked: true})
-	for _, l := range lanesOf(target.Rate, config.Share, config.Shares) {
-		signed := make(chan *flight, 1+int(target.Rate*signAhead.Seconds())/l.stride)
+	peak, each := target.Rate*config.peak(), laneRate
+	if config.Signers != "" || !target.Accounts.areDisposable || config.Uniform && target.Accounts.Len() > mostKept {
+		each = keyringRate
+	}
+	for i, l := range lanesOf(peak, float64(each), config.Share, config.Shares) {
+		if i%(laneRate/each) == 0 {
+			d.senders = append(d.senders, d.newCarrier())
+		}
+		sender, signed := d.senders[len(d.senders)-1], make(chan *flight, 1+int(peak*signAhead.Seconds())/l.stride)
 		r.planning.Go(func() { d.sign(l, signed) })
-		r.planning.Go(func() { d.dispatch(signed) })
+		r.planning.Go(func() { d.dispatch(sender, signed) })
 	}
 	r.watching.Go(d.followHeaders)
 	r.watching.Go(d.lookForArrivals)
@@ -65,8 +71,18 @@ func startDriver(r *Run, target Target, http *http.Client) *driver {
 	return d
 }
 
+// A carrier takes transactions to the nodes, and verifies their receipts.
+type carrier interface {
+	SendAll([]client.Sending)
+	Close()
+}
+
+func (d *driver) newCarrier() carrier {
+	return d.target.Ledger.NewSender(client.SenderOptions{Persist: !d.run.config.Impatient, Refused: d.countRefusal, Unchecked: true})
+}
+
 // send hands flights to the client, which are in the order of the plan.
-func (d *driver) send(due []*flight) {
+func (d *driver) send(sender carrier, due []*flight) {
 	if len(due) == 0 {
 		return
 	}
@@ -78,7 +94,7 @@ func (d *driver) send(due []*flight) {
 			d.inFlight.Add(-1)
 		}}
 	}
-	d.sender.SendAll(all)
+	sender.SendAll(all)
 	late := time.Since(due[0].planned)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"harbor/api"
@@ -49,6 +50,7 @@ type Config struct {
 	// Start is the first planned send time. If it is zero, that is at once.
 	Start    time.Time
 	Duration time.Duration
+	Climb
 	// This process sends every Shares-th transaction, from the one numbered Share.
 	Share, Shares int
 	// Lifetime is how long after its planned time a transaction expires, and Drain how long the load
@@ -61,7 +63,7 @@ type Config struct {
 
 // DefaultConfig has all but the targets and the seed.
 func DefaultConfig() Config {
-	return Config{Duration: time.Minute, Shares: 1, Lifetime: time.Minute, Drain: 30 * time.Second}
+	return Config{Duration: time.Minute, Shares: 1, Lifetime: time.Minute, Drain: 30 * time.Second, Climb: Climb{Bound: 1500 * time.Millisecond}}
 }
 
 // Check refuses a load that could not run.
@@ -69,6 +71,8 @@ func (c *Config) Check() error {
 	switch {
 	case c.Duration <= 0:
 		return errors.New("the duration must be above zero, as in --duration 60s")
+	case c.NewPayees+c.OnePayee > chain.Whole:
+		return errors.New("new payees and the one payee cannot take more than all payments")
 	case c.Shares < 1 || c.Share < 0 || c.Share >= c.Shares:
 		return fmt.Errorf("share %d of %d does not exist; count shares from 0", c.Share, c.Shares)
 	case !slices.Contains([]string{"", BySession, ByTwoKeys, ByPasskey}, c.Signers):
@@ -81,11 +85,11 @@ func (c *Config) Check() error {
 		return fmt.Errorf("the start time passed %v ago; choose a later one", time.Since(c.Start).Round(time.Millisecond))
 	}
 	for _, target := range c.Targets {
-		if usable := target.Rate > 0 && target.Rate <= MaxRate*float64(c.Shares); !usable {
+		if usable := target.Rate > 0 && target.Rate*c.peak() <= MaxRate*float64(c.Shares); !usable {
 			return fmt.Errorf("the rate of %s must be above 0 and at most %d a second", target.Ledger.Name(), MaxRate)
 		}
 	}
-	return nil
+	return c.checkClimb()
 }
 
 // A Run is a load under way.
@@ -103,8 +107,10 @@ type Run struct {
 	planning, watching sync.WaitGroup
 	// started is closed once drivers is complete.
 	started chan struct{}
-	ctx     context.Context
-	cancel  context.CancelFunc
+	// busyBefore is the processor time that the process had used before the load.
+	busyBefore time.Duration
+	ctx        context.Context
+	cancel     context.CancelFunc
 }
 
 const (
@@ -125,10 +131,8 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	if config.Start.IsZero() {
-		config.Start = time.Now().Add(headStart)
-	}
-	r := &Run{config: config, keyrings: keyrings, started: make(chan struct{}), summary: figures.Summary{
+	config.prepare(ctx)
+	r := &Run{config: config, keyrings: keyrings, busyBefore: processorTime(), started: make(chan struct{}), summary: figures.Summary{
 		Seed: config.Seed, Merged: 1, Shares: uint64(config.Shares), Start: chain.TimeOf(config.Start),
 	}}
 	r.end.Store(config.Start.Add(config.Duration).UnixNano())
@@ -139,7 +143,31 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 		r.drivers = append(r.drivers, startDriver(r, target, http))
 	}
 	close(r.started)
+	if len(config.Steps) > 0 {
+		r.watching.Go(r.stopOnceBroken)
+	}
 	return r, nil
+}
+
+// prepare derives the keys that the load will probably use, as far as its start allows, and fixes that start.
+func (c *Config) prepare(ctx context.Context) {
+	if !c.Start.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, c.Start.Add(-headStart))
+		defer cancel()
+	}
+	for _, target := range c.Targets {
+		if rate := target.Rate * c.peak() / float64(c.Shares); rate*float64(len(c.Targets)) > keyringRate {
+			target.Accounts.deriveAhead(ctx, int(min(rate*c.Duration.Seconds()*float64(len(c.Targets)), mostKept)))
+		}
+	}
+	if c.Start.IsZero() {
+		c.Start = time.Now().Add(headStart)
+		if len(c.Steps) > 0 {
+			// The figures are kept by whole seconds.
+			c.Start = c.Start.Truncate(time.Second).Add(time.Second)
+		}
+	}
 }
 
 // Stop ends the plan now. What is in flight is still waited for.
@@ -157,14 +185,23 @@ func (r *Run) Wait() *figures.Summary {
 	r.await(r.endTime().Add(r.config.Drain), (*driver).awaitsNoTransfer)
 	r.cancel()
 	for _, d := range r.drivers {
-		d.sender.Close()
+		for _, sender := range d.senders {
+			sender.Close()
+		}
 	}
 	r.watching.Wait()
 	for _, d := range r.drivers {
 		d.sumTransfers(&r.summary)
 	}
+	r.summary.BusyMs = uint64((processorTime() - r.busyBefore).Milliseconds())
 	r.summary.End = max(chain.TimeOf(r.endTime()), r.summary.Start)
 	return &r.summary
+}
+
+func processorTime() time.Duration {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // It fails only for another argument.
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 }
 
 func (r *Run) await(deadline time.Time, done func(*driver) bool) {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
@@ -30,8 +31,8 @@ func TestSharesAndLanesSendEachPlannedTransactionOnce(t *testing.T) {
 		rate, shares := rapid.IntRange(1, 30_000).Draw(t, "rate"), rapid.IntRange(1, 150).Draw(t, "shares")
 		sent := make([]int, rate)
 		for share := range shares {
-			for _, l := range lanesOf(float64(rate), share, shares) {
-				for number := l.first; plannedAt(number, float64(rate)) < time.Second; number += l.stride {
+			for _, l := range lanesOf(float64(rate), keyringRate, share, shares) {
+				for number := l.first; new(Config).plannedAt(number, float64(rate)) < time.Second; number += l.stride {
 					sent[number]++
 				}
 			}
@@ -56,7 +57,7 @@ func TestOnlyTheKeysThatAreUsedAreDerived(t *testing.T) {
 	accounts := NewAccounts(1_000_000, func(int) chain.PrivateKey { derived++; return chain.NewPrivateKey() })
 	choices, busiest := newDraw(rand.New(rand.NewPCG(1, 2)), accounts, nil), 0
 	for range 5000 {
-		if choices.account() == accounts.At(0) {
+		if choices.account().index == 0 {
 			busiest++
 		}
 	}
@@ -110,4 +111,60 @@ func TestEachMixUsesItsApplicationAndMostlySucceeds(t *testing.T) {
 			require.Less(t, failed, 100)
 		})
 	}
+}
+
+func TestATestKeysTransactionIsTheUsualOneWithAnotherValidSignature(t *testing.T) {
+	accounts, network := testAccounts(300), chain.Hash{7}
+	var txs []*chain.Tx
+	for i := range accounts.Len() {
+		body := chain.TxBody{Guard: chain.Guard{Expiry: 1000, Salt: uint32(i)}, Operations: []chain.Operation{payments.Pay.With(payments.Payment{Amount: 1})}}
+		usual, err := chain.SignTx(network, accounts.derive(i), body)
+		require.NoError(t, err)
+		quick, err := accounts.At(i).key.signTx(network, body)
+		require.NoError(t, err)
+		require.Equal(t, usual.ID, quick.ID)
+		digest := usual.Digest(chain.AsSender)
+		require.True(t, ed25519.Verify(usual.Signer.Key[:], digest[:], quick.Raw[len(usual.Body()):]))
+		txs = append(txs, quick)
+	}
+	require.Empty(t, chain.VerifyTxs(txs))
+}
+
+func TestAClimbSendsEachRateOnceItsRampIsOver(t *testing.T) {
+	config := Config{Duration: 12 * time.Second, Climb: Climb{Steps: []float64{1, 1, 3}, Ramp: 2 * time.Second}}
+	var perSecond [12]float64
+	for number, last := 0, time.Duration(0); ; number++ {
+		at := config.plannedAt(number, 1000)
+		require.GreaterOrEqual(t, at, last)
+		if last = at; at >= config.Duration {
+			break
+		}
+		perSecond[at/time.Second]++
+	}
+	require.InDeltaSlice(t, []float64{250, 750, 1000, 1000, 1000, 1000, 1000, 1000, 1500, 2500, 3000, 3000}, perSecond[:], 1)
+}
+
+func TestPaymentsGoToOnePayeeAndToNewOnesInTheirShares(t *testing.T) {
+	accounts, funded := testAccounts(1000), map[chain.Address]bool{}
+	for i := range accounts.Len() {
+		funded[accounts.At(i).Address] = true
+	}
+	choices := newDraw(rand.New(rand.NewPCG(1, 2)), accounts, nil)
+	choices.Traffic = Traffic{Uniform: true, NewPayees: chain.Whole / 10, OnePayee: chain.Whole / 3}
+	var toShop, fromShop, toNew int
+	for range 30_000 {
+		switch payer, payee := choices.payment(); {
+		case payer.Address == payee:
+			require.Fail(t, "an account paid itself")
+		case payee == accounts.At(0).Address:
+			toShop++
+		case !funded[payee]:
+			toNew++
+		case payer.index == 0:
+			fromShop++
+		}
+	}
+	require.InDelta(t, 10_000, toShop, 400)
+	require.InDelta(t, 3000, toNew, 250)
+	require.Positive(t, fromShop)
 }

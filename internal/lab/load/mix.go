@@ -48,8 +48,8 @@ func either(percent int, first, second story) story {
 }
 
 func pay(d *draw) act {
-	from := d.account()
-	return act{sender: from, operation: payments.Pay.With(payments.Payment{To: d.payee(from), Amount: d.amount(100)})}
+	from, to := d.payment()
+	return act{sender: from, operation: payments.Pay.With(payments.Payment{To: to, Amount: d.amount(100)})}
 }
 
 var rarities = []string{"common", "common", "common", "rare", "epic"}

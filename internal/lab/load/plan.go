@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// laneRate is the most that one goroutine is asked to sign in a second.
-	laneRate = 5000
+	// laneRate is the most that one goroutine is asked to sign in a second, and one Sender to carry.
+	laneRate = 40_000
+	// keyringRate takes its place where each signature costs its full price.
+	keyringRate = 5000
 	// signAhead is how much of the plan is signed before it is due.
 	signAhead = 300 * time.Millisecond
 	// shortestSleep makes a fast plan go out in small bursts, and not with a timer for each transaction.
@@ -33,17 +35,12 @@ type flight struct {
 type lane struct{ first, stride int }
 
 // lanesOf splits one share of a plan so that no goroutine has too much to sign.
-func lanesOf(rate float64, share, shares int) []lane {
-	lanes := make([]lane, int(math.Ceil(rate/float64(shares)/laneRate)))
+func lanesOf(rate, each float64, share, shares int) []lane {
+	lanes := make([]lane, int(math.Ceil(rate/float64(shares)/each)))
 	for i := range lanes {
 		lanes[i] = lane{share + i*shares, shares * len(lanes)}
 	}
 	return lanes
-}
-
-// plannedAt returns how long after the start the transaction of a number is due.
-func plannedAt(number int, rate float64) time.Duration {
-	return time.Duration(min(float64(number)*float64(time.Second)/rate, math.MaxInt64/2))
 }
 
 // popularity draws entry nodes with weights 1, 1/2, 1/3 and so on, in an order fixed by the seed.
@@ -73,7 +70,7 @@ func (d *driver) sign(l lane, signed chan<- *flight) {
 	choices, fresh := newDraw(rng, d.target.Accounts, config.Validators), mixOf(d.target.Terms.Application, config.Validators)
 	choices.Traffic = config.Traffic
 	for number := l.first; ; number += l.stride {
-		planned, next := config.Start.Add(plannedAt(number, d.target.Rate)), fresh
+		planned, next := config.Start.Add(config.plannedAt(number, d.target.Rate)), fresh
 		if !planned.Before(d.run.endTime()) {
 			return
 		}
@@ -85,7 +82,7 @@ func (d *driver) sign(l lane, signed chan<- *flight) {
 			}
 			act = next(choices)
 		}
-		tx, err := d.run.signAs(act.sender, domain, chain.TxBody{
+		tx, err := d.signAs(act.sender, chain.TxBody{
 			Ledger: domain.Ledger, MaxFee: d.target.Terms.Fee, Operations: []chain.Operation{act.operation},
 			Guard: chain.Guard{Expiry: chain.TimeOf(planned.Add(config.Lifetime)), Salt: rng.Uint32()},
 		})
@@ -101,11 +98,11 @@ func (d *driver) sign(l lane, signed chan<- *flight) {
 }
 
 // dispatch sends each transaction at its planned time, or as soon after as it can.
-func (d *driver) dispatch(signed <-chan *flight) {
+func (d *driver) dispatch(sender carrier, signed <-chan *flight) {
 	var due []*flight
 	for f := range signed {
 		for early := time.Until(f.planned); early > 0 && f.planned.Before(d.run.endTime()); early = time.Until(f.planned) {
-			d.send(due)
+			d.send(sender, due)
 			if due = due[:0]; !sleep.For(d.run.ctx, min(max(early, shortestSleep), signAhead)) {
 				return
 			}
@@ -114,7 +111,7 @@ func (d *driver) dispatch(signed <-chan *flight) {
 			due = append(due, f)
 		}
 		if len(signed) == 0 || len(due) > cap(signed) {
-			d.send(due)
+			d.send(sender, due)
 			due = due[:0]
 		}
 	}

@@ -28,9 +28,9 @@ const enrolledAccounts = 1000
 // A keyring has one account's further keys, by the value of Config.Signers that uses them.
 type keyring map[string][]client.Signer
 
-func keyringOf(account *Account) (keyring, error) {
+func keyringOf(own chain.PrivateKey) (keyring, error) {
 	derive := func(purpose string) [32]byte {
-		seed := account.Key.Seed()
+		seed := own.Seed()
 		return sha256.Sum256(append(seed[:], purpose...))
 	}
 	secret := derive(ByPasskey)
@@ -41,7 +41,7 @@ func keyringOf(account *Account) (keyring, error) {
 	public, err := key.PublicKey.Bytes()
 	return keyring{
 		BySession: {chain.KeyFromSeed(derive(BySession))},
-		ByTwoKeys: {account.Key, chain.KeyFromSeed(derive(ByTwoKeys))},
+		ByTwoKeys: {own, chain.KeyFromSeed(derive(ByTwoKeys))},
 		ByPasskey: {passkey{key, public}},
 	}, err
 }
@@ -90,12 +90,12 @@ func (c *Config) enrolOn(ctx context.Context, target *Target, keyrings map[chain
 		outcomes <- err
 	}
 	for i := range target.Accounts.Len() {
-		account := target.Accounts.At(i)
-		if keyrings[account.Address], err = keyringOf(account); err != nil {
+		key := target.Accounts.derive(i)
+		if keyrings[key.Address()], err = keyringOf(key); err != nil {
 			return err
 		}
 		if i%c.Shares == c.Share {
-			tx, err := client.Sign(domain, account.Key, client.Draft{Operations: keyrings[account.Address].enrolment(domain.Ledger, sessionOperations), MaxFee: chain.MaxAmount})
+			tx, err := client.Sign(domain, key, client.Draft{Operations: keyrings[key.Address()].enrolment(domain.Ledger, sessionOperations), MaxFee: chain.MaxAmount})
 			if err != nil {
 				return err
 			}
@@ -112,9 +112,13 @@ func (c *Config) enrolOn(ctx context.Context, target *Target, keyrings map[chain
 }
 
 // signAs signs a body as the load's configuration says.
-func (r *Run) signAs(sender *Account, domain chain.Domain, body chain.TxBody) (*chain.Tx, error) {
-	if r.config.Signers == "" {
-		return chain.SignTx(domain.Network, sender.Key, body)
+func (d *driver) signAs(sender *Account, body chain.TxBody) (*chain.Tx, error) {
+	r, accounts, domain := d.run, d.target.Accounts, d.target.Ledger.Domain()
+	switch {
+	case r.config.Signers == "" && accounts.areDisposable:
+		return sender.key.signTx(domain.Network, body)
+	case r.config.Signers == "":
+		return chain.SignTx(domain.Network, accounts.derive(sender.index), body)
 	}
 	tx, err := chain.NewTx(domain.Network, chain.AccountSigner(sender.Address), body)
 	if err != nil {

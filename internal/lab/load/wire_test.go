@@ -55,7 +55,7 @@ func (b *blocks) next() (body chain.Body) {
 		// Senders are up to 200 ms from the leader.
 		expiry := b.now.Add(chain.Minute + chain.Duration(i/2+b.draw.IntN(200)))
 		tx := codec.Encode(&chain.TxBody{
-			Version: chain.FormatVersion, Ledger: 1, Signer: chain.Signer{Scheme: chain.SchemeEd25519, Key: a.sender.Key.Public()},
+			Version: chain.FormatVersion, Ledger: 1, Signer: chain.Signer{Scheme: chain.SchemeEd25519, Key: a.sender.key.public},
 			Guard:  chain.Guard{Scheme: chain.SchemeExpiry, Expiry: expiry, Salt: b.draw.Uint32()},
 			MaxFee: 1, Operations: []chain.Operation{a.operation},
 		})
