@@ -110,10 +110,3 @@ func TestAKeyWithoutASeatSignsNoClosing(t *testing.T) {
 	c.until(func() bool { return heir.Head().Hash == c.members[0].Head().Hash })
 	require.Empty(t, closingsOf(heir))
 }
-
-func TestTheClosingsThatAPeerOfTheLastReleaseGossipsAreNoForgery(t *testing.T) {
-	t.Parallel()
-	m := newCluster(t, 4).members[0]
-	require.NoError(t, m.hear(1, &wire.Message{WantClosings: &wire.WantClosings{Last: m.Head().Hash}}))
-	require.NoError(t, m.hear(1, &wire.Message{Closings: &wire.Closings{Last: m.Head().Hash}}))
-}

@@ -51,7 +51,7 @@ type cluster struct {
 	checkpoint *light.Checkpoint
 	liable     light.Liable
 	retired    bool
-	// older are the members that pass for release 0.3.0.
+	// older are the members that announce no rules beyond chain.StrictRules.
 	older []int
 	// unread takes away the reader that otherwise asks each member for its status, next at readAt.
 	unread bool
@@ -225,9 +225,7 @@ func (m *member) RoundTrip(id peer.ID) time.Duration {
 }
 
 func (m *member) Send(id peer.ID, raw []byte) {
-	if raw = m.cluster.asBetweenReleases(m.index, int(id[0]), raw); raw == nil {
-		return
-	}
+	raw = m.cluster.asAnnounced(m.index, raw)
 	m.cluster.letters = append(m.cluster.letters, letter{m.index, int(id[0]), raw})
 }
 

@@ -106,17 +106,6 @@ func TestValidatorsGetNewDisksInTurnDuringAHaltWhoseVotesAreInEarlierRounds(t *t
 	}
 }
 
-// Release 0.3 would count it from an earlier round too.
-func TestAnOlderPeerIsNotToldThatAValidatorWhoHasVotedIsIdle(t *testing.T) {
-	c := haltWithout(t, chain.KindPrepare)
-	c.isolate(c.members[0])
-	c.older = []int{len(c.members)}
-	m, recovered := c.startWiped(keyOf(0), c.members[1:]...)
-	c.pass(10 * time.Second)
-	require.Equal(t, c.members[1].Status().Round, m.Status().Round)
-	require.False(t, recovered())
-}
-
 // wipeInTurn gives three validators of four new disks, ten seconds apart. afterFirst runs once the first has started.
 func wipeInTurn(c *cluster, afterFirst func()) (recovered []func() bool) {
 	validators := slices.Clone(c.members)

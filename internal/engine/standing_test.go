@@ -82,17 +82,15 @@ func (c *cluster) count(matches func(letter, *wire.Message) bool) *int {
 
 func callsRoll(_ letter, m *wire.Message) bool { return m.WantWhereabouts != nil }
 
-// asBetweenReleases returns a message as it would arrive if the older members ran release 0.3.0, or nil.
-func (c *cluster) asBetweenReleases(from, to int, raw []byte) []byte {
+// asAnnounced returns a message as a member sends it.
+func (c *cluster) asAnnounced(from int, raw []byte) []byte {
 	if slices.Contains(c.older, from) {
 		if m := c.open(letter{raw: raw}); m.Status != nil {
 			m.Status.Rules = chain.StrictRules
 			return wire.Encode(m)
 		}
-	} else if !slices.Contains(c.older, to) {
-		return raw
 	}
-	return wire.ForProtocol4(raw)
+	return raw
 }
 
 func newClusterBeforeNonces(t *testing.T) *cluster {
@@ -243,20 +241,19 @@ func TestAValidatorThatHasLostItsDataGivesNoWhereabouts(t *testing.T) {
 	require.False(t, recovered())
 }
 
-func TestOneUpgradedValidatorProvesThatALedgerRuns(t *testing.T) {
+func TestAQuorumProvesTheStandingOfALedgerWhoseBlocksTakeNoNonces(t *testing.T) {
 	c := newClusterBeforeNonces(t)
-	follower, amongOlder := c.startFollower(c.members[:4]...), c.startFollower(c.members[1:4]...)
-	for _, m := range []*member{c.members[0], follower} {
+	askers := []*member{c.members[0], c.startFollower(c.members[1:4]...)}
+	for _, m := range askers {
 		q := m.inquire()
 		require.LessOrEqual(t, q.requireProven(light.Running), q.final+2)
+		require.Equal(t, chain.StrictRules, m.Head().Rules)
 	}
-	require.Equal(t, chain.StrictRules, follower.Head().Rules)
-	require.ErrorIs(t, amongOlder.inquire().await(), prove.ErrOlderPeers)
-
 	c.retired = true
 	c.pass(5 * time.Second)
-	require.ErrorIs(t, c.members[0].inquire().await(), prove.ErrOlderPeers)
-	require.ErrorIs(t, follower.inquire().await(), prove.ErrOlderPeers)
+	for _, m := range askers {
+		m.inquire().requireProven(light.Stopped)
+	}
 }
 
 // serves waits as a query does, and reports whether the member then answers it.

@@ -3,8 +3,6 @@ package engine_test
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger"
@@ -18,18 +16,6 @@ func newClusterOn(t *testing.T, rules uint32) *cluster {
 		genesis, tree := foundOn(t, 4, rules)
 		return ledger.Rules{Role: provider.NewRole(), Application: provider.Application}, genesis, tree
 	}}
-}
-
-func TestAPeerFromBeforeVersionFourOfTheRulesIsRefused(t *testing.T) {
-	c := newCluster(t, 4)
-	c.isolate(c.members[0])
-	c.loses = func(l letter, _ *wire.Message) bool { return l.to == 4 }
-	m, _ := c.startWiped(keyOf(0), c.members[1:4]...)
-	for from := 1; from < 4; from++ {
-		status := &wire.Status{Position: chain.Position{Height: 9}, Final: 8, Rules: chain.FairRules}
-		require.ErrorContains(t, m.hear(from, &wire.Message{Status: status}), "0.3.0")
-	}
-	require.Zero(t, m.NetworkHeight(), "what they said counts for nothing")
 }
 
 func TestALeaderCannotKeepALedgerOnRulesWithoutFairTurns(t *testing.T) {

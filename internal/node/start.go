@@ -111,7 +111,7 @@ func (n *Node) startEngine() (err error) {
 	}
 	n.mesh, err = peer.Start(peer.Config{
 		Domain: n.config.Genesis.Domain, Vouch: n.vouch, Listen: n.peerListen(),
-		MaxMessage: wire.MaxMessageBytes, ForProtocol4: wire.ForProtocol4, Handler: handler{n}, IsAtWork: n.attends, Log: n.config.Log,
+		MaxMessage: wire.MaxMessageBytes, Handler: handler{n}, IsAtWork: n.attends, Log: n.config.Log,
 	})
 	if err != nil {
 		return errors.Join(err, opened.Close())

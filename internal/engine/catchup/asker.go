@@ -315,7 +315,7 @@ func (a *asker) put(r request, s *source) *question {
 // hasRoom keeps the answers that a source owes well under the backlog at which it ignores requests.
 func (a *asker) hasRoom(s *source, r request, counts func(*question) bool) bool {
 	open, most := a.count(s, counts), perSource
-	if s.takesRuns && r.block != (wire.WantBlock{}) {
+	if r.block != (wire.WantBlock{}) {
 		most = a.blocksIn(perSource)
 	}
 	return open < most && open*a.laneOf(s).answerBytes[r.kind()] <= MaxBacklog/2

@@ -52,8 +52,7 @@ func (s *Snapshots) checkpointHeights() (heights []uint64) {
 	return heights
 }
 
-// Offered returns the two heights that a status has room for, the newest first. The other is the oldest that is kept for
-// a download, since a node of release 0.4.0 gives up a state that is not named.
+// Offered returns the two heights that a status has room for, the newest first. The other is the oldest that is kept.
 func (s *Snapshots) Offered() []uint64 {
 	heights := s.checkpointHeights()
 	for _, height := range s.heights {

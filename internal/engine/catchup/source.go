@@ -21,8 +21,6 @@ type source struct {
 	shown uint64
 	// current means that it had caught up, and has since lacked nothing that it was asked for.
 	current bool
-	// takesRuns means that it keeps up to mostWaiting requests for blocks. Release 0.4.0 drops those beyond mostOrders.
-	takesRuns bool
 	// weight is what its word counts for where sources disagree. Anyone can open many links, but not with stake.
 	weight    uint64
 	roundTrip time.Duration

@@ -133,7 +133,7 @@ func (s *Sync) OnStatus(id peer.ID, status *wire.Status, power uint64) {
 	if isGiving && !holdsSnapshot(from.fetchedFrom)(from) {
 		from.snapshots = append(slices.Clip(from.snapshots), from.fetchedFrom)
 	}
-	from.current, from.takesRuns = status.Current, status.Rules >= chain.GuardedRules
+	from.current = status.Current
 	from.weight, from.roundTrip, s.wake = 1+power, s.config.Network.RoundTrip(id), 0
 }
 

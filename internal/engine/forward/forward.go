@@ -199,7 +199,7 @@ func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []outbox.L
 	b := f.batchFor(aim.Height, f.keysOf(aim.Leaders), carrier)
 	if !b.isAimed {
 		b.isAimed = true
-		f.allot(b, aim.Leaders)
+		f.allot(b)
 	}
 	b.fresh.release(left)
 	b.backlog.release(left)

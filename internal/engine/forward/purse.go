@@ -2,7 +2,6 @@ package forward
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"harbor/chain"
@@ -58,13 +57,11 @@ func (p *purse) ask(unsent, least int) int {
 }
 
 // allot sets how much of a batch may go without credit, and when.
-func (f *Forwarder) allot(b *batch, leaders []int) {
+func (f *Forwarder) allot(b *batch) {
 	a := f.allowance
 	fresh, backlog := a.Share, 0
 	switch {
-	// No credit comes from release 0.3, or across a cut.
-	case slices.ContainsFunc(leaders, f.isOfProtocol4):
-		fresh, backlog = 2*a.Share+a.Spare, a.Share
+	// No credit comes across a cut.
 	case b.carrier != nil:
 		least := f.leastCarried()
 		fresh, backlog = max(a.Share, least), max(a.Share/2, least)
@@ -96,9 +93,6 @@ func (f *Forwarder) lot(height uint64, step float64) float64 {
 	_, lot := math.Modf(float64(uint32(height)+uint32(f.Peers.Self())) * step)
 	return lot
 }
-
-// isOfProtocol4 goes when release 0.3 no longer has to be a peer.
-func (f *Forwarder) isOfProtocol4(seat int) bool { return f.Peers.RulesOf(seat) == chain.StrictRules }
 
 // askersWanted is about how many entry nodes one block serves, if each asks for plenty.
 const askersWanted = 8

@@ -68,9 +68,3 @@ func (pr *Prover) prove(b *batch, proof light.Proof) {
 		}
 	}
 }
-
-func refuse(requests []*Request, err error) {
-	for _, r := range requests {
-		r.end(nil, err)
-	}
-}

@@ -2,7 +2,6 @@ package prove
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -49,7 +48,7 @@ func (pr *Prover) delegate(h *height.Height, alarm *pace.Alarm) {
 		return
 	}
 	if d.to == nil || pr.Peers.ByID(d.to.ID) != d.to || d.endsAt != 0 && alarm.Reached(d.endsAt) {
-		if d.to, d.endsAt = pr.nextDelegate(h), 0; d.to == nil {
+		if d.to, d.endsAt = pr.nextDelegate(), 0; d.to == nil {
 			return
 		}
 	} else if !pr.hasNewCallers(d.last) && !alarm.Reached(d.last.at+pace.AnswerWait) {
@@ -63,17 +62,13 @@ func (pr *Prover) delegate(h *height.Height, alarm *pace.Alarm) {
 
 // nextDelegate returns nil if no linked validator could be asked. It has a turn of its own, since that of
 // peerset.Next is shared with other questions, and could come to the same faulty validator each time.
-func (pr *Prover) nextDelegate(h *height.Height) *peerset.Peer {
+func (pr *Prover) nextDelegate() *peerset.Peer {
 	validators := slices.DeleteFunc(slices.Clone(pr.Peers.All()), func(p *peerset.Peer) bool { return p.Seat < 0 })
-	able := slices.DeleteFunc(validators, isOlder)
-	if len(able) == 0 {
-		if len(validators) > 0 && h.Self < 0 {
-			refuse(pr.waiting, ErrOlderPeers)
-		}
+	if len(validators) == 0 {
 		return nil
 	}
 	pr.delegation.turn++
-	return able[(pr.delegation.turn+int(pr.Salt[0]))%len(able)]
+	return validators[(pr.delegation.turn+int(pr.Salt[0]))%len(validators)]
 }
 
 // adopt makes a peer one of this validator's callers.
@@ -82,12 +77,10 @@ func (pr *Prover) adopt(h *height.Height, p *peerset.Peer, nonce chain.Hash) {
 		return
 	}
 	pr.admit(&Request{nonce: nonce, peer: p, done: func(proof *light.Proof, err error) {
-		reply := &wire.Standing{Nonce: nonce, OlderPeers: errors.Is(err, ErrOlderPeers)}
-		if err == nil && len(proof.Trail) <= wire.MaxStandingSteps {
-			reply.Height, reply.Trail, reply.Whereabouts = proof.Block.Header.Height, proof.Trail, proof.Whereabouts
-		} else if !reply.OlderPeers {
+		if err != nil || len(proof.Trail) > wire.MaxStandingSteps {
 			return
 		}
+		reply := &wire.Standing{Nonce: nonce, Height: proof.Block.Header.Height, Trail: proof.Trail, Whereabouts: proof.Whereabouts}
 		pr.Out.Send(outbox.Control, peerset.To(p), &wire.Message{Standing: reply})
 	}}, 2*pr.proofTakes(h), adoptedAtOnce)
 }
@@ -105,13 +98,6 @@ func (pr *Prover) judgeDelegated(b *batch, h *height.Height) {
 		return
 	}
 	b.brought, b.delegate = nil, nil
-	if m.OlderPeers {
-		// On rules that take nonces a quorum has upgraded, so this validator lies or is unlucky.
-		if !h.Parent.TakesNonces() {
-			refuse(b.requests, ErrOlderPeers)
-		}
-		return
-	}
 	block, err := pr.Blocks.Header(m.Height)
 	if err != nil {
 		return

@@ -27,8 +27,6 @@ import (
 )
 
 var (
-	// ErrOlderPeers means that the proof needs validators whose programs cannot give it.
-	ErrOlderPeers = errors.New("too many of this node's peers run release 0.3.0, which cannot prove this ledger's standing")
 	// ErrBusy means that a node holds as many nonces as it may.
 	ErrBusy = errors.New("too many callers wait for a proof at this node; ask another, or try again shortly")
 	// ErrNoProof means that the caller's time has run out.
@@ -141,7 +139,7 @@ func (pr *Prover) Advance(h *height.Height, alarm *pace.Alarm) {
 		return
 	}
 	for _, b := range slices.Backward(pr.batches) {
-		pr.judgeRoll(b, h, alarm.Now)
+		pr.judgeRoll(b, h)
 		pr.judgeDelegated(b, h)
 	}
 	if pr.sweep(alarm); len(pr.waiting) == 0 {

@@ -30,16 +30,14 @@ type tally struct {
 }
 
 type judgement struct {
-	answers        int
-	height         uint64
-	ceased, isOver bool
+	answers int
+	height  uint64
+	ceased  bool
 }
 
 type answer struct {
 	chain.Whereabouts
 	isChecked, isForged bool
-	// isOlder means that its program cannot say that it holds no lock.
-	isOlder bool
 }
 
 // callRoll asks every validator, once at a time.
@@ -98,12 +96,12 @@ func (t *tally) add(given answer) {
 
 // judgeRoll answers a batch once its tally proves something of the head. While blocks come it waits for Running,
 // though the answers would show Stopped a block sooner.
-func (pr *Prover) judgeRoll(b *batch, h *height.Height, now time.Duration) {
+func (pr *Prover) judgeRoll(b *batch, h *height.Height) {
 	t, head := b.tally, h.Parent
 	if t == nil {
 		return
 	}
-	present := judgement{len(t.answers), head.Height, pr.hasCeased(h), now >= b.at+pace.AnswerWait}
+	present := judgement{len(t.answers), head.Height, pr.hasCeased(h)}
 	if present == t.judged {
 		return
 	}
@@ -112,11 +110,8 @@ func (pr *Prover) judgeRoll(b *batch, h *height.Height, now time.Duration) {
 	if quorum == nil && pr.hasCeased(h) {
 		quorum = t.quorumBefore(head.Domain, head.Height+1, head.NextSigners)
 	}
-	switch {
-	case quorum != nil:
+	if quorum != nil {
 		pr.prove(b, light.Proof{Block: chain.CertifiedHeader{Header: *head.Header, Certificate: *h.ParentCommit}, Whereabouts: quorum})
-	case pr.hasCeased(h) && t.lacksOnlyOlderPeers(head.NextSigners):
-		refuse(b.requests, ErrOlderPeers)
 	}
 }
 

@@ -37,11 +37,9 @@ func (r *Recovery) TellIdle(h *height.Height, p *peerset.Peer) {
 		// An early vote on a dead parent is void.
 		votes = signed.SignedOn(at, h.Parent.Binding())
 	}
-	// Release 0.3 counts an Idle from an earlier round than its own, which is safe only if no round had a vote for a block.
-	hasVoted := len(votes) > 0 || p.Rules == chain.StrictRules && signed.HasVoted(at.Height)
 	// A standby has no votes to forget at this height. It needs to know only that no block is final there.
 	isStandby := at.Height == h.Number && !consensus.Seats(h.Set, p.Keys)
-	if !isLocked && (isStandby || !hasVoted) {
+	if !isLocked && (isStandby || len(votes) == 0) {
 		r.Out.Send(outbox.Control, peerset.To(p), &wire.Message{Idle: &wire.Idle{Position: at, Lost: r.Seat.Restart.HasLostData()}})
 	}
 }

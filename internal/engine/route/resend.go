@@ -54,13 +54,11 @@ func (r *Router) briefs(h *height.Height, p *peerset.Peer, status *wire.Status, 
 		return lot*h.Set.Len() < briefers<<8
 	}
 	isReturning := status.Position == p.Greeting && status.Position.Height < h.Number
-	return isReturning || isBriefedByAll(h, p) || (uint64(lot)+h.Number+uint64(h.Round.Round))%oneBrieferIn == 0
+	return isReturning || isBriefedByAll(h) || (uint64(lot)+h.Number+uint64(h.Round.Round))%oneBrieferIn == 0
 }
 
-// isBriefedByAll holds where copies are few and small, and for release 0.4.0, which does not ask for what a status shows.
-func isBriefedByAll(h *height.Height, p *peerset.Peer) bool {
-	return h.Set.Len() <= peerset.FewMembers || p.Rules < chain.GuardedRules
-}
+// isBriefedByAll holds where copies are few and small.
+func isBriefedByAll(h *height.Height) bool { return h.Set.Len() <= peerset.FewMembers }
 
 // Subscribe takes a vote with which a peer asks for certificates. One of a later round of h has no effect yet.
 func (r *Router) Subscribe(h *height.Height, p *peerset.Peer, vote *chain.Vote) {
@@ -73,7 +71,7 @@ func (r *Router) Subscribe(h *height.Height, p *peerset.Peer, vote *chain.Vote) 
 	case vote.Round > h.Round.Round:
 	case vote.Kind == chain.KindSkip:
 		// A skip is repeated to one peer after another, with a status that asks for the lock.
-		if h.Round.Route.KeepQuestion(p); isBriefedByAll(h, p) && r.Affords(p, peerset.CostOfAnswer) {
+		if h.Round.Route.KeepQuestion(p); isBriefedByAll(h) && r.Affords(p, peerset.CostOfAnswer) {
 			r.sendCertificates(h, p, vote.Round, true)
 		}
 	case h.Round.Route.Subscribe(p):

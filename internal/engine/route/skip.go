@@ -49,7 +49,7 @@ func (r *Router) skipCollectors(h *height.Height) (seats []int) {
 // SkipAudience returns who gets this validator's skip of the round of h. The round's leader does too, so that it
 // gives up once a third has. Leaders send their own to everyone, which shows who of them is alive.
 func (r *Router) SkipAudience(h *height.Height) peerset.Audience {
-	if !h.Round.Stuck && (h.Leads() || slices.Contains(r.skipCollectors(h), h.Self) || wire.SkipsGoToAll(h.Parent.Rules)) {
+	if !h.Round.Stuck && (h.Leads() || slices.Contains(r.skipCollectors(h), h.Self)) {
 		return r.Peers.Everyone()
 	}
 	seats := append(r.skipCollectors(h), h.Leader())
@@ -80,7 +80,8 @@ func (r *Router) UrgeSkips(h *height.Height, alarm *pace.Alarm) {
 	if round.UrgeAt == 0 || !alarm.Reached(round.UrgeAt) {
 		return
 	}
-	if round.UrgeAt = pace.Never; !wire.SkipsGoToAll(h.Parent.Rules) && slices.Contains(r.skipCollectors(h), h.Self) {
+	round.UrgeAt = pace.Never
+	if slices.Contains(r.skipCollectors(h), h.Self) {
 		waiting := r.Peers.Seats(func(seat int) bool { return !h.HasSkipped(seat) && !r.Peers.IsPathBroken(seat) })
 		r.Out.Send(outbox.Vote, waiting, &wire.Message{Skips: h.Tally.Attendance(&chain.Certificate{Statement: h.Skip()})})
 	}

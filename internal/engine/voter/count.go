@@ -207,14 +207,11 @@ func (v *Voter) accept(h *height.Height, certificate *chain.Certificate) {
 	if took := h.SkipTook(v.Uptime()); certificate.Kind == chain.KindSkip && isNews && took > v.Pace.Patience() {
 		v.Pace.Observe(took)
 	}
-	before, skipped := h.Lock(), isOfRound && h.Signed(chain.KindSkip)
+	before := h.Lock()
 	h.OnCertificate(certificate, v.Uptime())
 	moves := h.Position() != h.Round.Position
 	if moves {
 		v.enterRound(h)
-	}
-	if moves && !skipped && wire.SkipsGoToAll(h.Parent.Rules) && v.Seat.TakesPart(h) {
-		v.Standing.Announce(h, v.Peers.Everyone())
 	}
 	// A lock may come after this validator's skip.
 	if lock := h.Lock(); lock != nil && lock.Round < h.Round.Round && (moves || lock != before) && v.Seat.TakesPart(h) {

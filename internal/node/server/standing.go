@@ -3,13 +3,11 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"connectrpc.com/connect"
 
 	"harbor/api"
 	"harbor/api/harborv1"
-	"harbor/internal/engine/prove"
 )
 
 func (s *service) GetStanding(ctx context.Context, request *harborv1.GetStandingRequest) (*harborv1.GetStandingResponse, error) {
@@ -23,12 +21,9 @@ func (s *service) GetStanding(ctx context.Context, request *harborv1.GetStanding
 	}
 	head, _ := s.node.Head()
 	wait = cmp.Or(wait, api.StandingWait+2*head.Settings.BlockInterval.Std())
-	switch proof, err := s.node.ProveStanding(ctx, nonce, wait); {
-	case err == nil:
-		return api.StandingProof(proof), nil
-	case errors.Is(err, prove.ErrOlderPeers):
-		return nil, connect.NewError(connect.CodeUnimplemented, err)
-	default:
+	proof, err := s.node.ProveStanding(ctx, nonce, wait)
+	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
+	return api.StandingProof(proof), nil
 }

@@ -45,6 +45,4 @@ func TestANodeSaysWhyItHasNoProofOfStanding(t *testing.T) {
 	requireRefusal(t, ask(nonce, 1<<30), connect.CodeInvalidArgument, "wait_ms")
 	s.node.Behave(servertest.Conduct{CatchingUp: true})
 	requireRefusal(t, ask(nonce, 0), connect.CodeUnavailable, "catching up")
-	s.node.Behave(servertest.Conduct{Old: true})
-	requireRefusal(t, ask(nonce, 0), connect.CodeUnimplemented, "0.3.0")
 }

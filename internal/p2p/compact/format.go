@@ -30,7 +30,7 @@ const mostExpansion = 16
 // A transaction starts with one of these numbers, and an address is always a reference.
 const (
 	// verbatim is followed by the whole transaction. An empty one announces that a sealed transaction follows, which
-	// starts with one of these numbers again. So plain transactions keep the form that release 0.3.0 reads.
+	// starts with one of these numbers again.
 	verbatim = iota
 	// newKey is followed by the sender's key, or by its address if the transaction is sealed.
 	newKey

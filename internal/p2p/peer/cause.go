@@ -9,7 +9,7 @@ import (
 
 // Why a connection is refused or a link ends.
 var (
-	errVersion   = errors.New("the peer speaks another version of the link format; upgrade the older node")
+	errVersion   = errors.New("the peer runs a release of Harbor with another peer protocol; upgrade the older node")
 	errNetwork   = errors.New("the peer is on another network; check the seeds and published addresses")
 	errLedger    = errors.New("the peer runs another ledger; check its port")
 	errGarbage   = errors.New("the peer sent garbage")

@@ -62,7 +62,7 @@ func (r *reading) next(ours, theirs chain.Time, roundTrip, shortest time.Duratio
 	return &reading{ClockGap: gap, wall: ours, at: time.Now()}
 }
 
-// clockWasSet is the bit of a ping's number that asks for a ping in return. Under protocol 4 any ping may mean that.
+// clockWasSet is the bit of a ping's number that asks for a ping in return.
 const clockWasSet = 1
 
 func (l *link) hasSetClock() bool {
@@ -70,9 +70,9 @@ func (l *link) hasSetClock() bool {
 	return r != nil && r.step(l.mesh.config.Clock()) != 0
 }
 
-// doubtClock follows a peer's word that its clock has been set. One that may only be returning our ping starts nothing.
+// doubtClock follows a peer's word that its clock has been set.
 func (l *link) doubtClock() {
-	if r := l.clock.Load(); r != nil && !r.doubted && (l.protocol != Protocol4 || time.Since(r.at) > 2*l.mesh.timing.sweep) {
+	if r := l.clock.Load(); r != nil && !r.doubted {
 		l.clock.Store(&reading{r.ClockGap, r.wall, r.at, true})
 	}
 }

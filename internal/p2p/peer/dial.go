@@ -178,7 +178,7 @@ func (m *Mesh) dial(t *target) error {
 	config := m.self.tls.Clone()
 	config.ServerName = knock{tagOf(m.self.id), keyTag(m.self.keys), insists}.serverName()
 	// Nothing takes the provider's ports.
-	if ledger := m.config.Domain.Ledger; ledger != chain.ProviderID && len(config.NextProtos) > 0 {
+	if ledger := m.config.Domain.Ledger; ledger != chain.ProviderID {
 		config.NextProtos = append(slices.Clip(config.NextProtos), addressTo(ledger))
 	}
 	// A name may also stand for a standby host, so at first none of its addresses gets the whole time.

@@ -9,12 +9,7 @@ import (
 	"harbor/codec"
 )
 
-const (
-	// Version covers the hello, the verdict and the frames, while a Protocol covers the messages in them.
-	// It is the first byte on a link, so that any two versions can tell that they differ.
-	Version = 4
-	maxKeys = 2
-)
+const maxKeys = 2
 
 // A hello is sent after the version and its own length, one byte each.
 type hello struct {

@@ -29,7 +29,7 @@ func TestOtherNetworkOrLedgerIsRefusedWithOneWarning(t *testing.T) {
 func TestBadHelloIsRefusedWithItsCause(t *testing.T) {
 	keys := []chain.PrivateKey{chain.NewPrivateKey()}
 	for cause, hello := range map[string]func(ID) []byte{
-		"it has 5, this node 4":      func(ID) []byte { return []byte{Version + 1, 0} },
+		"it has 7, this node 6":      func(ID) []byte { return []byte{Version + 1, 0} },
 		"malformed encoding":         func(ID) []byte { return []byte{Version, 1, 0} },
 		"does not prove to hold key": func(ID) []byte { return encodeHello(testDomain, ID{7}, keys) },
 		"verdict 200":                func(id ID) []byte { return append(encodeHello(testDomain, id, keys), 200) },
@@ -51,7 +51,7 @@ func TestClaimForAnotherLedgerCannotBeReused(t *testing.T) {
 
 func TestHelloKeepsItsBytes(t *testing.T) {
 	hello := encodeHello(testDomain, ID{7}, []chain.PrivateKey{chain.KeyFromSeed([32]byte{9})})
-	const want = "0482" +
+	const want = "0682" +
 		"01000000000000000000000000000000000000000000000000000000000000000301" +
 		"bb5c672482b0dcca91a21a4ed63b15afde8aa1378da72cd01b349589d6e7dd6a" +
 		"dabe053137b5d8720036a3d7c21c8ad7631b0dada2a0b546e004bcd0985c010f" +

@@ -44,7 +44,7 @@ func newIdentity(domain chain.Domain, vouch Voucher) (*identity, error) {
 	}
 	self.tls = &tls.Config{
 		Certificates:     []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}},
-		NextProtos:       []string{NewestProtocol.String()},
+		NextProtos:       []string{protocolName},
 		MinVersion:       tls.VersionTLS13,
 		CurvePreferences: []tls.CurveID{tls.X25519},
 		// A certificate only carries the ID. TLS still checks that the peer holds that key, and the

@@ -23,16 +23,15 @@ const (
 // A link is a connection to a process of this ledger.
 type link struct {
 	// These do not change once the link runs.
-	mesh     *Mesh
-	id       ID
-	keys     []chain.PublicKey
-	dialled  string // the address, or empty if the peer dialled
-	source   netip.Prefix
-	socket   *socket
-	secure   *tls.Conn
-	greeted  time.Time     // when our hello was sent
-	gone     chan struct{} // closed after Unlinked
-	protocol Protocol
+	mesh    *Mesh
+	id      ID
+	keys    []chain.PublicKey
+	dialled string // the address, or empty if the peer dialled
+	source  netip.Prefix
+	socket  *socket
+	secure  *tls.Conn
+	greeted time.Time     // when our hello was sent
+	gone    chan struct{} // closed after Unlinked
 
 	frames   frameReader
 	meter    meter
@@ -55,7 +54,7 @@ type link struct {
 func newLink(m *Mesh, socket *socket, secure *tls.Conn, dialled string) *link {
 	return &link{
 		mesh: m, dialled: dialled, source: sourceOf(socket.RemoteAddr()), socket: socket, secure: secure,
-		greeted: time.Now(), gone: make(chan struct{}), protocol: agreedProtocol(secure),
+		greeted: time.Now(), gone: make(chan struct{}),
 		frames: frameReader{source: secure, maxMessage: m.config.MaxMessage},
 		meter:  meter{spare: firstWaste, at: time.Now()}, caller: budget.NewCaller(socket.RemoteAddr().String(), socket.interrupt),
 		writing: true, // the handshake's, until serve takes over
@@ -106,11 +105,6 @@ func (l *link) limitIfStranger() {
 }
 
 func (l *link) send(lane lane, message []byte) {
-	if adapt := l.mesh.config.ForProtocol4; adapt != nil && l.protocol == Protocol4 {
-		if message = adapt(message); message == nil {
-			return
-		}
-	}
 	limit := l.mesh.config.MaxMessage
 	if len(message) > limit {
 		l.end(fmt.Errorf("%w: %d bytes, of at most %d", errOversized, len(message), limit))
@@ -219,7 +213,7 @@ func (l *link) receiveAll(handler Handler) error {
 		switch {
 		case f.kind == kindPing:
 			l.pong(f.number)
-			if f.number&clockWasSet != 0 || l.protocol == Protocol4 {
+			if f.number&clockWasSet != 0 {
 				l.doubtClock()
 			}
 		case f.kind == kindPong:

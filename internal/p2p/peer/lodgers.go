@@ -16,8 +16,8 @@ import (
 )
 
 // A retired ledger's node lives on after a newer ledger has taken its ports, as a lodger of that ledger's node. Its peers
-// still dial the old port. Each dialler names its ledger among the protocols that it offers, where a node that knows
-// nothing of lodgers ignores it, and the connection is passed on unopened.
+// still dial the old port. Each dialler names its ledger among the protocols that it offers, and the connection is
+// passed on unopened.
 
 // maxPassedOn bounds those connections, should a lodger be frozen. One that runs keeps fewer, and chooses which.
 const maxPassedOn = 2 * maxArrivals

@@ -44,8 +44,6 @@ type Config struct {
 	// MaxMessage bounds a message, in bytes. Every node of a ledger must use the same.
 	MaxMessage int
 	Handler    Handler
-	// ForProtocol4, if set, gives what a link of that protocol carries in place of a message, or nil for nothing.
-	ForProtocol4 func(message []byte) []byte
 	// IsAtWork, if set, reports whether the holder of a key has just shown itself alive in another way. It must not wait.
 	IsAtWork func(chain.PublicKey) bool
 	// Clock is the wall clock that is compared with the peers'. Nil is the system's.

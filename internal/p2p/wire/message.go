@@ -47,10 +47,6 @@ type Message struct {
 	Idle   *Idle   `codec:"added"`
 	Spare  *Spare  `codec:"added"`
 
-	// Only release 0.3 sends these two.
-	WantClosings *WantClosings `codec:"added"`
-	Closings     *Closings     `codec:"added"`
-
 	Nonce           *Nonce           `codec:"added"`
 	WantWhereabouts *WantWhereabouts `codec:"added"`
 	Whereabouts     *Whereabouts     `codec:"added"`

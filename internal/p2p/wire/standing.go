@@ -23,8 +23,6 @@ type Standing struct {
 	Height      uint64
 	Trail       chain.Trail         `max:"96"`
 	Whereabouts []chain.Whereabouts `max:"256"`
-	// OlderPeers, in place of a proof, says that too many validators run release 0.3 for there to be one.
-	OlderPeers bool
 }
 
 // MaxStandingSteps leaves the asker room for its own fold, within chain.MaxTrailSteps.

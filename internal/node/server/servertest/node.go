@@ -26,7 +26,7 @@ type Conduct struct {
 	Replaying, Undone bool
 	// Swallowing accepts transactions, calls them pending, and brings them to no leader. Stranded admits to that.
 	Swallowing, Stranded bool
-	// Old answers GetStanding as a node of release 0.3.0 does, and NoQuorum as one whose peers are silent.
+	// Old never has a proof of standing, and NoQuorum as one whose peers are silent.
 	Old, NoQuorum bool
 	// Refusal is given to every transaction.
 	Refusal *engine.Refusal

@@ -46,7 +46,7 @@ func (n *Node) ProveStanding(_ context.Context, nonce chain.Hash, _ time.Duratio
 	head, f := n.head, n.footing
 	switch {
 	case n.conduct.Old:
-		return nil, prove.ErrOlderPeers
+		return nil, prove.ErrNoProof
 	case n.conduct.CatchingUp || f == nil || head.Height != f.newest.Header.Height:
 		return nil, engine.ErrCatchingUp
 	}
