@@ -1,6 +1,8 @@
 package api
 
 import (
+	"errors"
+	"mime"
 	"net/http"
 	"strconv"
 	"strings"
@@ -31,12 +33,23 @@ func (c addressingClient) Do(r *http.Request) (*http.Response, error) {
 	return c.waryClient.Do(r)
 }
 
-// Addressee returns the ledger that a call names.
-func Addressee(r *http.Request) (_ chain.LedgerID, isNamed bool) {
-	digits, isNamed := strings.CutPrefix(r.Header.Get("Accept"), addresseePrefix)
-	if !isNamed {
-		return 0, false
+// Addressee returns the ledger that a call names, in any media range of its Accept header.
+func Addressee(r *http.Request) (id chain.LedgerID, isNamed bool, _ error) {
+	for mediaRange := range strings.SplitSeq(strings.Join(r.Header.Values("Accept"), ","), ",") {
+		// Libraries send malformed ranges of their own, which are no reason to refuse a call.
+		if !strings.Contains(strings.ToLower(mediaRange), "ledger") {
+			continue
+		}
+		_, parameters, malformed := mime.ParseMediaType(mediaRange)
+		digits, found := parameters["ledger"]
+		if malformed == nil && !found {
+			continue
+		}
+		named, err := strconv.ParseUint(digits, 10, 32)
+		if err != nil || isNamed && chain.LedgerID(named) != id {
+			return 0, false, errors.New(`it must name one ledger by its id, as in "*/*; ledger=3"`)
+		}
+		id, isNamed = chain.LedgerID(named), true
 	}
-	id, err := strconv.ParseUint(digits, 10, 32)
-	return chain.LedgerID(id), err == nil
+	return id, isNamed, nil
 }

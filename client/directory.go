@@ -8,6 +8,7 @@ import (
 
 	"harbor/api"
 	"harbor/chain"
+	"harbor/client/internal/nodes"
 	"harbor/client/internal/standing"
 	"harbor/client/internal/verify"
 	"harbor/internal/crosschain/provider"
@@ -96,6 +97,15 @@ func (c *Client) Record(ctx context.Context, id chain.LedgerID) (provider.Ledger
 func (c *Client) pinnedLedger(ctx context.Context, request provider.LedgerRequest, asked string) (*Ledger, error) {
 	shown := api.ShowURL(c.options.Node)
 	claimed, err := ask(ctx, c.newLedger(c.nodesOf(asked, Known{}).At(c.options.Node)), verify.AskGenesis)
+	if err == nil && request.Name == "" && request.ID != chain.ProviderID && request.ID < claimed.Ledger {
+		// A newer ledger may have taken that one's ports, and then passes its calls on.
+		lodger, unserved := nodes.Briefly(ctx, func(ctx context.Context) (*chain.Genesis, error) {
+			return ask(ctx, c.newLedger(c.nodesOf(asked, Known{ID: request.ID}).At(c.options.Node)), verify.AskGenesis)
+		})
+		if unserved == nil {
+			claimed = lodger
+		}
+	}
 	switch {
 	case err != nil:
 		return nil, err

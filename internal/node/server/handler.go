@@ -62,7 +62,7 @@ func newRoutes(node Node, options Options) http.Handler {
 		mux.Handle("/", options.Root)
 	}
 	if options.Lodger != nil {
-		return withLodgers(mux, options.Lodger)
+		return withLodgers(mux, node.Genesis().Ledger, options.Lodger)
 	}
 	return mux
 }

@@ -12,15 +12,25 @@ import (
 	"harbor/chain"
 )
 
-// withLodgers passes on each call that names a retired ledger whose ports this node has taken. It sits behind the
-// gate, so such a call pays like any other.
-func withLodgers(own http.Handler, addressOf func(chain.LedgerID) string) http.Handler {
+// withLodgers passes on each call that names a retired ledger whose ports this node has taken, and refuses one that
+// names any other but its own. It sits behind the gate, so such a call pays like any other.
+func withLodgers(own http.Handler, ownID chain.LedgerID, addressOf func(chain.LedgerID) string) http.Handler {
 	transport, refusals := api.NewHTTPClient().Transport, connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		id, isNamed := api.Addressee(r)
-		address := addressOf(id)
-		if !isNamed || address == "" {
+		// A client that has gone needs no refusal.
+		decline := func(err error) { _ = refusals.Write(w, r, err) }
+		id, isNamed, err := api.Addressee(r)
+		if err != nil {
+			decline(invalid("the Accept header", err))
+			return
+		}
+		if !isNamed || id == ownID {
 			own.ServeHTTP(w, r)
+			return
+		}
+		address := addressOf(id)
+		if address == "" {
+			decline(refuse(connect.CodeUnavailable, "this port serves ledger %d, and not ledger %d; ask another node", ownID, id))
 			return
 		}
 		proxy := httputil.ReverseProxy{
@@ -30,9 +40,8 @@ func withLodgers(own http.Handler, addressOf func(chain.LedgerID) string) http.H
 				// The gate has answered for the origin, and a browser refuses two answers.
 				p.Out.Header.Del("Origin")
 			},
-			ErrorHandler: func(w http.ResponseWriter, r *http.Request, _ error) {
-				// A client that has gone needs no refusal.
-				_ = refusals.Write(w, r, refuse(connect.CodeUnavailable, "this host's node of ledger %d does not answer; ask another", id))
+			ErrorHandler: func(http.ResponseWriter, *http.Request, error) {
+				decline(refuse(connect.CodeUnavailable, "this host's node of ledger %d does not answer; ask another", id))
 			},
 		}
 		c := callOf(r.Context())
