@@ -16,3 +16,13 @@ func TestFeeCreditPaysABatchsFeesAndNoRow(t *testing.T) {
 	require.EqualValues(sh, 2, sh.json(pay, sh.file("bob,10\ncarol,20\n"))["paid"])
 	sh.refuse("need 1 with their fees", pay, sh.file("bob,1\n"))
 }
+
+func TestABatchDropsNoMemoInSilence(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--validators 1 --consumers 0")
+	const pay = "pay --ledger provider --from alice --memo may --batch"
+	for _, title := range []string{"memo", "Payment Memo", "depositMemo", "memo_id", "Destination tag"} {
+		sh.refuse("row 3 has the memo", pay, sh.file("account,amount,"+title+"\nbob,10,\ncarol,20,customer seven\n"))
+	}
+	require.EqualValues(sh, 2, sh.json(pay, sh.file("account,amount,memo,memorandum\nbob,10,,a\ncarol,20,may,b\n"))["paid"])
+}

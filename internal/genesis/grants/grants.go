@@ -74,6 +74,8 @@ type Row struct {
 	Number int
 	// HasPoint means that the amount has a decimal mark. See ErrPoint.
 	HasPoint bool
+	// Memo is the first cell that is not empty under a title such as "Payment memo".
+	Memo string
 }
 
 // ReadRows reads a table of accounts and amounts, as any spreadsheet saves one. Without a header
@@ -108,6 +110,7 @@ func ReadRows(file io.Reader, resolve Resolver) ([]Row, error) {
 	}
 
 	grants := make([]Row, 0, len(rows))
+	memos := layout.memoColumns()
 	var total uint64
 	for _, r := range rows {
 		grant, err := layout.grant(r, resolve)
@@ -117,7 +120,7 @@ func ReadRows(file io.Reader, resolve Resolver) ([]Row, error) {
 		if total += grant.Amount; total > chain.MaxAmount {
 			return nil, fmt.Errorf("row %d: the total passes the limit of %d on a ledger's supply", r.number, chain.MaxAmount)
 		}
-		grants = append(grants, Row{grant, r.number, hasPoint(r.cell(layout.amount))})
+		grants = append(grants, Row{grant, r.number, hasPoint(r.cell(layout.amount)), r.firstOf(memos)})
 	}
 	if err := cmp.Or(layout.checkEven(rows), layout.checkNotes(rows)); err != nil {
 		return nil, err
@@ -145,6 +148,13 @@ func (r row) cell(column int) string {
 		return r.cells[column]
 	}
 	return ""
+}
+
+func (r row) firstOf(columns []int) (cell string) {
+	for _, column := range columns {
+		cell = cmp.Or(cell, r.cell(column))
+	}
+	return cell
 }
 
 // readRows reads up to limit rows, or all if limit is negative. With an error it returns the rows before.

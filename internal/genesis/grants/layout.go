@@ -2,6 +2,7 @@ package grants
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -58,6 +59,18 @@ func findLayout(rows []row) (layout, []row, error) {
 func columnsTitled(r row, titles []string) (columns []int) {
 	for column, cell := range r.cells {
 		if slices.Contains(titles, strings.ToLower(cell)) {
+			columns = append(columns, column)
+		}
+	}
+	return columns
+}
+
+// memoTitle matches what exchanges call the text by which they credit a deposit.
+var memoTitle = regexp.MustCompile(`(?i)memo(?:s|id|text|tag)?(?:\PL|$)|(?:dest|destination|deposit)\PL?tag`)
+
+func (l layout) memoColumns() (columns []int) {
+	for column, title := range l.header.cells {
+		if memoTitle.MatchString(width.Fold.String(title)) {
 			columns = append(columns, column)
 		}
 	}
