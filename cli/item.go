@@ -114,7 +114,7 @@ func (p *program) itemShowCommand() *cobra.Command {
 	ledger, id := ledgerFlag(command), itemFlag(command)
 	unusedFlags(command, "from")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		answer, err := ask(command.Context(), p, *ledger, items.Show, items.Choice{Item: items.ID(*id)})
+		answer, err := askBuiltIn(command.Context(), p, *ledger, items.Show, items.Choice{Item: items.ID(*id)})
 		if errors.Is(err, items.ErrNoItem) {
 			return fmt.Errorf("%w; `harbor item list` shows an account's items", err)
 		}
@@ -147,15 +147,17 @@ func (p *program) itemListCommand() *cobra.Command {
 			Items []items.Item  `json:"items"`
 			reading
 		}{Owner: owner, Items: []items.Item{}}
-		list.reading, err = askAll(command.Context(), p, *ledger, items.List, items.ListRequest{Owner: owner}, func(page items.Page) *items.ListRequest {
-			list.Items = append(list.Items, page.Items...)
-			if page.Next == 0 {
-				return nil
-			}
-			return &items.ListRequest{Owner: owner, From: page.Next}
-		})
+		query, err := builtInQueryOn(command.Context(), p, *ledger, items.List)
 		if err != nil {
 			return err
+		}
+		for request, more := (items.ListRequest{Owner: owner}), true; more; {
+			page, err := query.ask(command.Context(), request)
+			if err != nil {
+				return err
+			}
+			list.Items, list.reading = append(list.Items, page.Value.Items...), page.reading
+			request.From, more = page.Value.Next, page.Value.Next > request.From
 		}
 		book := p.addressBook()
 		if len(list.Items) == 0 {

@@ -92,7 +92,7 @@ func (p *program) loanShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		answer, err := ask(command.Context(), p, *ledger, lending.Show, lending.Request{Account: account})
+		answer, err := askBuiltIn(command.Context(), p, *ledger, lending.Show, lending.Request{Account: account})
 		if err != nil {
 			return err
 		}
