@@ -88,7 +88,6 @@ func (d declaration) isOf(scopes []string) bool {
 			return slices.Contains(scopes, scope)
 		}
 	}
-	isBuilders := func(scope string) bool { return !strings.HasPrefix(scope, "harbor/") }
 	return isBuilders(d.scope) && slices.ContainsFunc(scopes, isBuilders)
 }
 
@@ -96,17 +95,12 @@ func (d declaration) isOf(scopes []string) bool {
 func (a *Application) checkCollections() error {
 	declared.Lock()
 	defer declared.Unlock()
-	var scopes []string
+	scopes := a.scopes()
 	// A function that builds the application again repeats its collections, but also its handlers, which
 	// one application cannot have twice.
 	builds := 1
 	for _, h := range slices.Concat(homesOf(a.Operations), homesOf(a.Queries)) {
-		scopes, builds = append(scopes, h.scope), max(builds, declared.handlers[h])
-	}
-	for _, hook := range []any{a.EveryBlock, a.OnArrival, a.OnReturn} {
-		if function := runtime.FuncForPC(reflect.ValueOf(hook).Pointer()); function != nil {
-			scopes = append(scopes, packageOf(function.Name()))
-		}
+		builds = max(builds, declared.handlers[h])
 	}
 	for _, name := range slices.Sorted(maps.Keys(declared.collections)) {
 		own := slices.DeleteFunc(slices.Clone(declared.collections[name]), func(d declaration) bool { return !d.isOf(scopes) })
@@ -117,6 +111,45 @@ func (a *Application) checkCollections() error {
 		}
 	}
 	return nil
+}
+
+// CheckAlone is Check for a program that is to run the application's blocks. Check must guess whose a collection is, and a
+// handler may use any that its program declares. So this refuses a name that the builder's packages declare in two places.
+func (a *Application) CheckAlone() error {
+	if err := a.Check(); err != nil {
+		return err
+	}
+	declared.Lock()
+	defer declared.Unlock()
+	if !slices.ContainsFunc(a.scopes(), isBuilders) {
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(declared.collections)) {
+		all := slices.DeleteFunc(slices.Clone(declared.collections[name]), func(d declaration) bool { return d.isLocal || !isBuilders(d.scope) })
+		if other := slices.IndexFunc(all, func(d declaration) bool { return d != all[0] }); other >= 0 {
+			return fmt.Errorf("this program has two collections named %q, at %s and at %s, and application %s might use both; "+
+				"rename one, or build each application as a program of its own", name, all[0].place, all[other].place, a.Name)
+		}
+	}
+	return nil
+}
+
+// isBuilders reports whether a scope is outside Harbor's own code. Harbor's tests keep their builders' programs in testdata.
+func isBuilders(scope string) bool {
+	return !strings.HasPrefix(scope, "harbor/") || strings.Contains(scope, "/testdata/")
+}
+
+// scopes returns where the application's handlers and hooks are declared.
+func (a *Application) scopes() (scopes []string) {
+	for _, h := range slices.Concat(homesOf(a.Operations), homesOf(a.Queries)) {
+		scopes = append(scopes, h.scope)
+	}
+	for _, hook := range []any{a.EveryBlock, a.OnArrival, a.OnReturn} {
+		if function := runtime.FuncForPC(reflect.ValueOf(hook).Pointer()); function != nil {
+			scopes = append(scopes, packageOf(function.Name()))
+		}
+	}
+	return scopes
 }
 
 // A home is the declaration of an operation or a query.

@@ -12,7 +12,6 @@ import (
 	"harbor/app/testdata/vaults"
 	"harbor/apps/items"
 	"harbor/internal/crosschain/provider"
-	"harbor/internal/knownbug"
 )
 
 func TestTwoCollectionsWithOneNameAreRefusedAcrossPackages(t *testing.T) {
@@ -52,7 +51,6 @@ func TestOneFunctionMayDeclareANameAgainOnlyToBuildItsApplicationAgain(t *testin
 }
 
 func TestACollectionFromBeneathAnotherApplicationCountsToo(t *testing.T) {
-	knownbug.Expect(t, "borrowed-collection-shares-keys", func(t require.TestingT) {
-		require.ErrorContains(t, lodger.Application.Check(), `two collections named "q"`)
-	})
+	require.ErrorContains(t, lodger.Application.CheckAlone(), `two collections named "q"`)
+	require.NoError(t, items.Application.CheckAlone(), "a built-in application uses nothing of a builder's")
 }

@@ -25,7 +25,7 @@ var served struct {
 
 // ServeModule is for cli.Main. It answers the node's calls, and does not return.
 func ServeModule(a *Application) {
-	if err := a.Check(); err != nil {
+	if err := a.CheckAlone(); err != nil {
 		panic(err)
 	}
 	s, manifest := &served, abi.Manifest{Name: a.Name, Version: a.Version}

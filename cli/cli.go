@@ -63,7 +63,7 @@ func (p *program) root() *cobra.Command {
 func (p *program) application(name string) (*app.Application, error) {
 	for _, application := range p.Applications {
 		if application.Name == name {
-			return application, application.Check()
+			return application, application.CheckAlone()
 		}
 	}
 	return nil, fmt.Errorf("this program has no application %q, only %s; use the program that its builder provides",

@@ -1,7 +1,5 @@
 # Two collections of one name can share their keys unnoticed
 
-This bug is open.
-
 **Found by.** An independent tester (a model), by reading the journal.
 
 **How it shows.** An application uses a collection from a package beneath another application, and declares one of the same name. It starts, and each overwrites the other's entries.
@@ -10,7 +8,7 @@ This bug is open.
 
 **What was built.** Only a running handler shows which collections it uses. So `apptest` now notes them, and fails a test in which two share a name. That costs a node one comparison for each key.
 
-**Why it is open.** A node still starts such an application if no test ran both handlers natively. Counting every collection beneath any application for all of them would refuse programs that run today,
+**Why it stayed open in 0.5.0.** A node still started such an application if no test ran both handlers natively. Counting every collection beneath any application for all of them would refuse programs that run today,
 in which two applications each have a package for storage. Failing the transaction is no cure either, since what a node has seen depends on when it started.
 
 **A second attempt, not kept.** A package can use only collections that were declared before its own, so the check was made to count those too. It refused the faulty application.
@@ -33,4 +31,12 @@ The third misses the likelier fault, and stops a program that works today. The f
 **Why no rule can be exact either.** Take two handlers that write one name through two collections of the same types. One builder meant two collections. Another meant one, and declared it twice. The programs are the same, so any rule
 that stops the first stops the second, which runs under 0.4.0. Only the builder can say which was meant. A list of collections that every application must give would cure it, and would break every released program.
 
-**Test.** `TestHandlersThatUseTwoCollectionsOfOneNameFailTheTest` passes. `TestACollectionFromBeneathAnotherApplicationCountsToo` is expected to fail.
+**The fix, in 0.6.0: refuse the ambiguous program.** Every attempt above tried to tell the faulty program from the sound one. But a program with one application leaves nothing to guess: all that its builder's packages declare is that application's.
+So a program now runs a builder's application only if no name is declared in two places among the builder's packages. A module holds one application anyway. A native program with two sound applications that share a name is refused,
+and its builder makes two programs of it, which changes no stored key. Native programs must be rebuilt for this release in any case, and the message gives both places. A module that is already running keeps the check that it was built with.
+
+`Application.Check` and `apptest` keep the older guess, since one test binary may import several applications. There the handlers' real uses are watched.
+
+**Not covered.** A collection that a handler declares as it runs, after the start.
+
+**Test.** `TestHandlersThatUseTwoCollectionsOfOneNameFailTheTest`, and `TestACollectionFromBeneathAnotherApplicationCountsToo`, which was the expected failure and now calls the check that nodes make.
