@@ -2,6 +2,7 @@ package chain
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 
@@ -21,6 +22,9 @@ func labelled(label string) []byte {
 }
 
 func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// Mark is the start of a block's hash, by which a cursor tells that block from one that has replaced it.
+func (h Hash) Mark() uint32 { return binary.BigEndian.Uint32(h[:]) }
 
 // MarshalText writes the hash in hexadecimal.
 func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }

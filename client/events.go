@@ -39,7 +39,7 @@ type EventPage struct {
 	// Time is that of the page's block. It is zero on the page that only leads to a successor.
 	Time chain.Time
 
-	block, parent chain.Hash
+	parent chain.Hash
 }
 
 // An EventFilter chooses events.
@@ -77,7 +77,7 @@ func (f *EventFilter) apply(block *Block) (matches []match, _ error) {
 	if header.Time < f.Since {
 		return nil, nil
 	}
-	place := cursorOn(header.Ledger, header.Height, 0)
+	place := cursorOn(header.Ledger, header.Height, 0).after(header.Hash())
 	// Most results do not mention the account, and need no decoding.
 	for index, encoded := range block.Results {
 		if !f.Account.IsZero() && !bytes.Contains(encoded, f.Account[:]) {
@@ -115,8 +115,8 @@ func (l *Ledger) pagesOf(ctx context.Context, blocks []*Block, filter *EventFilt
 	}
 	pages := make([]EventPage, len(blocks))
 	for i, block := range blocks {
-		pages[i].Cursor, pages[i].Time = cursorOn(l.domain.Ledger, block.Header.Height+1, 0), block.Header.Time
-		pages[i].block, pages[i].parent = block.Header.Hash(), block.Header.Parent
+		pages[i].Cursor = cursorOn(l.domain.Ledger, block.Header.Height+1, 0).after(block.Header.Hash())
+		pages[i].Time, pages[i].parent = block.Header.Time, block.Header.Parent
 		if pages[i].Events, err = l.complete(ctx, block, matches[i]); err != nil {
 			return nil, err
 		}

@@ -74,8 +74,8 @@ type stay struct {
 	// last is a block that is known to be final. With isEnd, the reader needs none after it.
 	last  uint64
 	isEnd bool
-	// previous is the last page that was given, without its events.
-	previous EventPage
+	// isMarkChecked means that the block which the first cursor had read is known to stand.
+	isMarkChecked bool
 	// hasSought means that the reader has passed over the blocks before its period.
 	hasSought bool
 	// isPlaced means that the ledger is known to have reached a follower's first cursor.
@@ -184,6 +184,9 @@ func (r *eventReader) enter(l *Ledger, after Cursor) {
 		l = l.everywhere()
 	}
 	r.filter.After = cursorOn(l.domain.Ledger, max(after.Height, 1), after.Index)
+	if !after.isStart() {
+		r.filter.After.Mark = after.Mark
+	}
 	if r.stay = (stay{ledger: l}); !r.filter.Follow {
 		r.inquiry = l.tracker.Inquire()
 	}
@@ -195,6 +198,9 @@ func (r *eventReader) next(ctx context.Context) (_ []EventPage, more bool, _ err
 		return nil, true, r.waitOut(ctx, err)
 	}
 	if r.isEnd && r.filter.After.Height > r.last {
+		if err := r.checkMark(ctx); err != nil {
+			return nil, true, r.waitOut(ctx, err)
+		}
 		return r.leave(ctx)
 	}
 	if err := r.seek(ctx); err != nil {
@@ -224,20 +230,6 @@ func (r *eventReader) next(ctx context.Context) (_ []EventPage, more bool, _ err
 		r.filter.After = pages[len(pages)-1].Cursor
 	}
 	return pages, true, nil
-}
-
-// checkChain fails if operators have replaced the block that was read last. A cursor alone would not show that.
-func (r *eventReader) checkChain(pages []EventPage) error {
-	if len(pages) == 0 {
-		return nil
-	}
-	if next := r.previous.Cursor.Height; pages[0].Cursor.Height == next+1 && pages[0].parent != r.previous.block {
-		return fmt.Errorf("block %d of %v was replaced after it was read, so %w; settle that, and go on from %v, or from the first block that was given up",
-			next-1, r.ledger, ErrCursorUndone, cursorOn(r.ledger.domain.Ledger, next-1, 0))
-	}
-	last := &pages[len(pages)-1]
-	r.previous = EventPage{Cursor: last.Cursor, block: last.block}
-	return nil
 }
 
 // leave goes on to the ledger's successor, or ends the pages.

@@ -17,6 +17,9 @@ func (r *eventReader) seek(ctx context.Context) error {
 		}
 		r.last = newest.Header.Height
 	}
+	if err := r.checkMark(ctx); err != nil {
+		return err
+	}
 	// The last block is always read, so the cursor never passes the ledger's end.
 	if from := r.filter.After.Height; r.filter.Since != 0 && from < r.last {
 		first, err := firstAt(ctx, r.ledger, r.filter.Since, from, r.last-1)

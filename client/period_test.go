@@ -76,7 +76,9 @@ func TestAPeriodGivesExactlyItsEventsAndTheirBalances(t *testing.T) {
 				require.NoError(t, err)
 				for _, event := range page.Events {
 					listed = append(listed, event.Amount)
-					require.Equal(t, client.Cursor{Height: event.Amount, Index: 1, Ledger: 1}, event.Cursor)
+					header, err := quill.Header(t.Context(), event.Amount)
+					require.NoError(t, err)
+					require.Equal(t, client.Cursor{Height: event.Amount, Index: 1, Ledger: 1, Mark: header.Header.Hash().Mark()}, event.Cursor)
 				}
 			}
 			require.Equal(t, want[1:], listed, "%+v", period)

@@ -3197,7 +3197,10 @@ type Cursor struct {
 	// but the start needs either this or `on_provider`.
 	LedgerId uint32 `protobuf:"varint,3,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
 	// The place is on the provider, whose id is 0. A consumer's node refuses the cursor.
-	OnProvider    bool `protobuf:"varint,4,opt,name=on_provider,json=onProvider,proto3" json:"on_provider,omitempty"`
+	OnProvider bool `protobuf:"varint,4,opt,name=on_provider,json=onProvider,proto3" json:"on_provider,omitempty"`
+	// The first four bytes of the hash of the last block that was read: that at `height`, or its parent
+	// if `index` is 0. A node refuses the cursor if operators have replaced that block. 0 is not checked.
+	Mark          uint32 `protobuf:"varint,5,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3258,6 +3261,13 @@ func (x *Cursor) GetOnProvider() bool {
 		return x.OnProvider
 	}
 	return false
+}
+
+func (x *Cursor) GetMark() uint32 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
 }
 
 type StreamEventsRequest struct {
@@ -5115,13 +5125,14 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\fnode_time_ms\x18\t \x01(\x04R\n" +
 	"nodeTimeMs\x12\"\n" +
 	"\rleast_wait_ms\x18\n" +
-	" \x01(\x04R\vleastWaitMs\"t\n" +
+	" \x01(\x04R\vleastWaitMs\"\x88\x01\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1b\n" +
 	"\tledger_id\x18\x03 \x01(\rR\bledgerId\x12\x1f\n" +
 	"\von_provider\x18\x04 \x01(\bR\n" +
-	"onProvider\"p\n" +
+	"onProvider\x12\x12\n" +
+	"\x04mark\x18\x05 \x01(\rR\x04mark\"p\n" +
 	"\x13StreamEventsRequest\x12'\n" +
 	"\x05after\x18\x01 \x01(\v2\x11.harbor.v1.CursorR\x05after\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x16\n" +

@@ -29,7 +29,22 @@ We gave Go's cursors four bytes of their block's hash, as in `6:0@1~1234abcd`, a
 
 So it needs a release that can change the API, in which the mark is first accepted and only later written.
 
-## What is still open
+## The mark, in release 0.6.0
 
-A reader that starts from a stored cursor cannot tell a block from its replacement, as the expected failure `TestAReaderMissesNoDepositInABlockThatReplacesOneThatItHasRead` shows. By reading, a replacement can still hold a deposit in three ways. An empty block can still have events of its own, such as a withdrawal that came due in the stall. A consumer whose lease has run out needs a packet, which may bring transfers. `--forget` does not know which heights it gives up, so their blocks may be full.
-So the manual has readers go back to the start of that height. The same tester showed that [a batch called the lost block's row paid](batch-calls-void-row-paid.md).
+A cursor now holds the first four bytes of the hash of the last block that it has read, in both clients and in `StreamEvents`. A reader whose mark does not fit ends with the error that a running one already gave.
+It does not go back by itself, since its caller must first take back what it has credited. The mark also replaced the running reader's own memory of the last block.
+
+| Text form | Result |
+| --- | --- |
+| `12:3@1~9f04c1d2`, as in the first attempt | The manual calls a cursor text, but our own outside checker splits it at `@` and reads a number. Exchanges will have done the same |
+| `12:3:9f04c1d2@1` | Kept. Every way of splitting that our scripts use still gives the height, the index and the ledger |
+
+A reader that goes on compares the mark with the first block that it reads, which costs no call. One that has nothing to read, or skips ahead, fetches one header. It prefers the child of the marked block, since that block itself may have been pruned.
+
+`TestAReaderMissesNoDepositInABlockThatReplacesOneThatItHasRead` was the expected failure. It now tries the cursor of each event and each page, and failed before.
+
+## What a mark cannot do
+
+A cursor without one is still taken, since operators tell readers to go on from such a place, and stored cursors of earlier releases have none. A program that stores only some fields of the API's cursor is as exposed as before.
+A reader that has read all of a ledger that was taken over goes on with the successor unchecked, if the provider has no hash of the last block and the old nodes are gone.
+After `--forget` the error names one block, and several may have been given up. The same tester showed that [a batch called the lost block's row paid](batch-calls-void-row-paid.md).

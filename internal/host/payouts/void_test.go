@@ -156,22 +156,36 @@ func TestARowIsNotPaidByAReplacedBlockOfALedgerThatWasTakenOver(t *testing.T) {
 func TestAReaderMissesNoDepositInABlockThatReplacesOneThatItHasRead(t *testing.T) {
 	// Two networks with one genesis stand for the histories before and after the block was given up.
 	config := ledgertest.Config{Settings: chain.DefaultSettings(), Start: chain.TimeOf(time.Now().Add(-time.Hour)), Consumers: []string{"quill"}}
-	deposits := func(paid uint64, after client.Cursor) (amounts []uint64, last client.Cursor) {
+	deposits := func(paid uint64, after client.Cursor) (amounts []uint64, stored []client.Cursor, _ error) {
 		n := servertest.NewOf(t, config)
 		payBob(n, paid)
 		quill := clientOf(t, n, map[string]*servertest.Port{"quill": n.Serve("quill")}).Open("quill", 1, 1)
 		for page, err := range quill.Events(t.Context(), client.EventFilter{Account: bob, After: after}) {
-			require.NoError(t, err)
+			if err != nil {
+				return nil, nil, err
+			}
 			for _, e := range page.Events {
-				amounts, last = append(amounts, e.Deposit.Amount), e.Cursor
+				amounts, stored = append(amounts, e.Deposit.Amount), append(stored, e.Cursor)
+			}
+			if len(amounts) > 0 {
+				stored = append(stored, page.Cursor)
 			}
 		}
-		return amounts, last
+		return amounts, stored, nil
 	}
-	amounts, stored := deposits(500, client.Cursor{})
+	amounts, stored, err := deposits(500, client.Cursor{})
+	require.NoError(t, err)
 	require.Equal(t, []uint64{500}, amounts)
-	amounts, _ = deposits(7000, stored)
-	knownbug.Expect(t, "cursor-skips-replaced-block", func(t require.TestingT) { require.Contains(t, amounts, uint64(7000)) })
+	require.Greater(t, len(stored), 1)
+	for _, given := range stored {
+		var cursor client.Cursor
+		require.NoError(t, cursor.UnmarshalText([]byte(given.String())))
+		amounts, _, err = deposits(500, cursor)
+		require.NoError(t, err)
+		require.Empty(t, amounts)
+		_, _, err = deposits(7000, cursor)
+		require.ErrorIs(t, err, client.ErrCursorUndone, "after %v", cursor)
+	}
 }
 
 func TestAnOldBatchRunsAgainAtANodeThatNeverHadItsBlock(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"harbor/api/harborv1"
 )
@@ -29,5 +30,24 @@ func TestACursorThatNamesNoLedgerServesOnlyAsTheStart(t *testing.T) {
 		stream, err := s.StreamEvents(t.Context(), &harborv1.StreamEventsRequest{After: &harborv1.Cursor{Height: 1}})
 		require.NoError(t, err)
 		require.EqualValues(t, 2, next(t, stream).Cursor.Height)
+	}
+}
+
+func TestACursorFromABlockThatWasReplacedIsRefused(t *testing.T) {
+	s := serve(t, "provider")
+	stream, err := s.StreamEvents(t.Context(), &harborv1.StreamEventsRequest{})
+	require.NoError(t, err)
+	past := next(t, stream).Cursor
+	require.NotZero(t, past.Mark)
+	within := &harborv1.Cursor{Height: past.Height - 1, Index: 1, OnProvider: true, Mark: past.Mark}
+	for _, cursor := range []*harborv1.Cursor{past, within} {
+		stream, err = s.StreamEvents(t.Context(), &harborv1.StreamEventsRequest{After: cursor})
+		require.NoError(t, err)
+		require.Equal(t, past.Mark, next(t, stream).Cursor.Mark)
+		other := proto.CloneOf(cursor)
+		other.Mark++
+		for _, follow := range []bool{false, true} {
+			requireRefusal(t, ending(s.StreamEvents(t.Context(), &harborv1.StreamEventsRequest{After: other, Follow: follow})), connect.CodeFailedPrecondition, "was replaced")
+		}
 	}
 }

@@ -35,26 +35,60 @@ func (s *service) StreamEvents(ctx context.Context, request *harborv1.StreamEven
 	if err := s.checkCursor(request.After); err != nil {
 		return err
 	}
-	after := s.cursorAt(1, 0)
+	after := s.cursorAt(1, 0, 0)
 	if request.After.GetHeight() > 0 {
-		after = s.cursorAt(request.After.Height, request.After.Index)
+		after = s.cursorAt(request.After.Height, request.After.Index, request.After.Mark)
 	}
 	head, _ := s.node.Head()
-	if after.Height > head.Height {
+	if err := s.checkMark(after, head.Height); err != nil {
+		return err
+	}
+	isUnchecked := after.Height > head.Height
+	if isUnchecked {
 		if err := stream.Send(&harborv1.StreamEventsResponse{Cursor: after}); err != nil {
 			return err
 		}
 	}
-	for ; request.Follow || after.Height <= head.Height; after = s.cursorAt(after.Height+1, 0) {
+	for ; request.Follow || after.Height <= head.Height; after, isUnchecked = s.cursorAt(after.Height+1, 0, 0), false {
 		if request.Follow {
 			head = s.awaitHeight(ctx, after.Height)
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
+		if isUnchecked {
+			if err := s.checkMark(after, head.Height); err != nil {
+				return err
+			}
+		}
 		if err := s.sendBlock(ctx, stream.Send, after, account, after.Height == head.Height || after.Height%progressEvery == 0); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkMark refuses a cursor that has read another block than this node has, if the node has reached it.
+func (s *service) checkMark(cursor *harborv1.Cursor, newest uint64) error {
+	marked := cursor.Height
+	if cursor.Index == 0 {
+		marked--
+	}
+	if cursor.Mark == 0 || marked == 0 || marked > newest {
+		return nil
+	}
+	// The block before a cursor may have been pruned, and its child names it.
+	certified, err := s.header(min(cursor.Height, newest))
+	if err != nil {
+		return err
+	}
+	standing := certified.Header.Parent
+	if certified.Header.Height == marked {
+		standing = certified.Header.Hash()
+	}
+	if standing.Mark() != cursor.Mark {
+		return refuse(connect.CodeFailedPrecondition, "block %d was replaced after it was read, so what followed was undone; "+
+			"settle that, and go on from its start with no mark, or from the first block that was given up", marked)
 	}
 	return nil
 }
@@ -74,9 +108,9 @@ func (s *service) checkCursor(cursor *harborv1.Cursor) error {
 	return nil
 }
 
-func (s *service) cursorAt(height uint64, index uint32) *harborv1.Cursor {
+func (s *service) cursorAt(height uint64, index, mark uint32) *harborv1.Cursor {
 	ledger := s.node.Genesis().Ledger
-	return &harborv1.Cursor{Height: height, Index: index, LedgerId: uint32(ledger), OnProvider: ledger == chain.ProviderID}
+	return &harborv1.Cursor{Height: height, Index: index, LedgerId: uint32(ledger), OnProvider: ledger == chain.ProviderID, Mark: mark}
 }
 
 // sendBlock sends the matching events of the cursor's block. If there are none, it sends only when it must.
@@ -104,8 +138,12 @@ func (s *service) sendShare(ctx context.Context, send func(*harborv1.StreamEvent
 		return nil, err
 	}
 	defer callOf(ctx).release(cost)
+	header, err := s.header(after.Height)
+	if err != nil {
+		return nil, err
+	}
 	// Only the cursor of the block's last message is past the block.
-	end := s.cursorAt(after.Height+1, 0)
+	end := s.cursorAt(after.Height+1, 0, header.Header.Hash().Mark())
 	if len(events) == maxHeldEvents {
 		rest = events[len(events)-1].Cursor
 		end = rest
@@ -138,6 +176,7 @@ func (s *service) eventsAfter(after *harborv1.Cursor, account chain.Address) (ev
 	if err != nil {
 		return nil, err
 	}
+	mark := header.Header.Hash().Mark()
 	var index uint32
 	var body *chain.Body
 	for place, encoded := range results {
@@ -167,7 +206,7 @@ func (s *service) eventsAfter(after *harborv1.Cursor, account chain.Address) (ev
 				continue
 			}
 			placed := &harborv1.PlacedEvent{
-				Cursor: s.cursorAt(after.Height, index), TimeMs: uint64(header.Header.Time), Event: api.Event(&event), Memo: memo,
+				Cursor: s.cursorAt(after.Height, index, mark), TimeMs: uint64(header.Header.Time), Event: api.Event(&event), Memo: memo,
 			}
 			if result.Tx != (chain.TxID{}) {
 				placed.Id = result.Tx.String()

@@ -13,6 +13,7 @@ import {
 import { Client, ExpiredError, Key, type Profile, parseTransaction, pay, type Transaction } from "../src/index.js";
 import { Provider } from "../src/standing/provider.js";
 import { Devnet, eventually } from "./devnet.js";
+import { placeOf } from "./places.js";
 import { answer, silence } from "./stubs.js";
 
 const devnet = new Devnet();
@@ -270,7 +271,7 @@ test("a follower by id reads a retired ledger whose name has passed to a strange
       (error: unknown) => /name quill has passed/.test(String(error)),
     ),
   );
-  assert.equal((await follow(await client.ledger(1))).value?.cursor, "2:0@1");
+  assert.equal(placeOf((await follow(await client.ledger(1))).value?.cursor), "2:0@1");
 });
 
 test("a frozen node of the provider hides no takeover from a slow clock", async (t) => {

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { Client, type Profile } from "../src/index.js";
 import { Devnet, eventually } from "./devnet.js";
+import { placeOf } from "./places.js";
 
 const devnet = new Devnet();
 let profile: Profile;
@@ -28,5 +29,5 @@ test("a ledger with slow blocks is read without the provider", async () => {
   });
   const [byName, page] = await Promise.all([connect().ledger("quill"), (await connect().ledger(1)).events().next()]);
   assert.equal((await byName.header()).header.ledger_id, 1);
-  assert.equal(page.value?.cursor, "2:0@1");
+  assert.equal(placeOf(page.value?.cursor), "2:0@1");
 });

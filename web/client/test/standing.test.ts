@@ -14,6 +14,7 @@ import { milestoneIn } from "../src/verify/link.js";
 import { ProvenState } from "../src/verify/state.js";
 import type { Trust } from "../src/verify/trust.js";
 import { Devnet, eventually } from "./devnet.js";
+import { placeOf } from "./places.js";
 import { answer, silence } from "./stubs.js";
 
 const devnet = new Devnet();
@@ -264,7 +265,7 @@ test("a node that gives one block at a time loses its turn", async () => {
     return withPagesOf(1, call);
   }).ledger(1);
   await quill.header();
-  for await (const { cursor } of quill.events({ account })) if (cursor === "6:0@1") break;
+  for await (const { cursor } of quill.events({ account })) if (placeOf(cursor) === "6:0@1") break;
   assert.ok(asked.size > 1);
 });
 
@@ -310,7 +311,7 @@ test("a payment and a reader wait for a new ledger's first block", async () => {
   const quill = await through(launching, undefined, { ...profile, ledgers: {} }).ledger("quill");
   const [application, receipt, page] = await Promise.all([quill.application(), payOn(quill), quill.events().next()]);
   assert.deepEqual(
-    [application.description.name, receipt.status, page.value?.cursor],
+    [application.description.name, receipt.status, placeOf(page.value?.cursor)],
     ["payments", "succeeded", "2:0@1"],
   );
 });

@@ -21,6 +21,7 @@ import {
 } from "../src/index.js";
 import { Provider } from "../src/standing/provider.js";
 import { Devnet, eventually } from "./devnet.js";
+import { placeOf } from "./places.js";
 import { answer, silence } from "./stubs.js";
 
 const devnet = new Devnet();
@@ -263,8 +264,8 @@ test("a follower that starts with no node in reach reads the ledger that has the
   isOffline = false;
   const cursors = [];
   for await (const { cursor } of tessel.events({ follow: true })) {
-    cursors.push(cursor);
-    if (cursor === "2:0@3") break;
+    cursors.push(placeOf(cursor));
+    if (placeOf(cursor) === "2:0@3") break;
   }
   assert.deepEqual([cursors[0], cursors.at(-1)], ["2:0@2", "2:0@3"], "the name covers its predecessor");
 });
@@ -275,7 +276,7 @@ test("the provider's cursor is refused on a consumer, and one without an id ever
   const after: string = (await provider.events().next()).value?.cursor;
   await assert.rejects(read(await client.ledger(1), { after }), /another currency/);
   for (const id of [0, 1]) await assert.rejects(read(await client.ledger(id), { after: "2:0" }), /has no ledger's id/);
-  assert.equal((await provider.events({ after }).next()).value?.cursor, "3:0@0");
+  assert.equal(placeOf((await provider.events({ after }).next()).value?.cursor), "3:0@0");
 });
 
 test("one node that names a false relative, or a launch that waits, does not stop a reader", async () => {
@@ -283,7 +284,7 @@ test("one node that names a false relative, or a launch that waits, does not sto
   const liars = profile.providers.slice(0, 1);
   assert.deepEqual(await read(await misled(liars, { successor: { id: 1 } }).ledger(2)), followed);
   const quill = await misled(liars, { namesakes: [{ id: 3 }] }).ledger(1);
-  assert.equal((await quill.events({ follow: true }).next()).value?.cursor, "2:0@1");
+  assert.equal(placeOf((await quill.events({ follow: true }).next()).value?.cursor), "2:0@1");
 });
 
 test("a reader of a silent ledger renews its checkpoint from the provider", () => {
@@ -300,7 +301,10 @@ test("a reader does not end at the last block of a node that is cut off", async 
   const { height } = (await (await new Client(profile).ledger(1)).header()).header;
   const open = () =>
     new Client({ ...profile, ledgers: { quill: { id: 1, slot: 1, height: 0 } } }, { fetch: cutOff }).ledger(1);
-  assert.equal((await (await open()).events({ after: `${height}:0@1` }).next()).value?.cursor, `${height + 1}:0@1`);
+  assert.equal(
+    placeOf((await (await open()).events({ after: `${height}:0@1` }).next()).value?.cursor),
+    `${height + 1}:0@1`,
+  );
   assert.ok((await (await open()).header()).header.height >= height);
   await assert.rejects(read(await open(), { after: "99999:0@1" }), /past the newest block/);
 });

@@ -157,6 +157,7 @@ type Cursor struct {
 	// A node refuses a cursor that does not name its ledger.
 	LedgerID   chain.LedgerID `json:"ledger_id,omitempty"`
 	OnProvider bool           `json:"on_provider,omitempty"`
+	Mark       uint32         `json:"mark,omitempty"`
 }
 
 // An EventPage is one message of StreamEvents.

@@ -10,7 +10,7 @@ import { type Attempt, waitMs } from "../nodes/nodes.js";
 import type { Catalog, Entry } from "../standing/catalog.js";
 import type { Fate } from "../standing/fate.js";
 import type { Block } from "../verify/history.js";
-import { type Cursor, cursorAt, isPast, parseCursor } from "./cursor.js";
+import { type Cursor, cursorAt, isPast, markedHeight, markOf, parseCursor } from "./cursor.js";
 import { type PlacedEvent, Placer } from "./placed.js";
 import { SilenceCheck } from "./silence.js";
 
@@ -28,7 +28,7 @@ export interface EventPage {
 /** Which events to read. */
 export interface EventOptions {
   /**
-   * A cursor such as "12:3@2": on ledger 2, after every earlier block, and after the first 3 events of block 12. By
+   * A cursor such as "12:3:9f04c1d2@2": on ledger 2, after every earlier block, and after the first 3 events of block 12. By
    * default the start. It may be that of any ledger of the same line.
    */
   after?: string;
@@ -108,7 +108,6 @@ export class EventReader {
     let [cursor, unread]: [Cursor, Block[]] = [start, []];
     // Where the reader stops is proven once. It reads on while that proof is on its way.
     let goal: Standing | undefined;
-    let previous: Header | undefined;
     const proving = (follow ? Promise.resolve(undefined) : ledger.prover.standing(signal)).then((standing) => {
       goal = standing;
     });
@@ -119,19 +118,20 @@ export class EventReader {
     for (;;) {
       const goalHeight = goal?.height ?? Number.POSITIVE_INFINITY;
       // This comes between reading a block and yielding it, since a slow caller may have let a takeover pass.
-      const { end, successor } = await this.#endure(() => this.#fateOf(ledger, cursor));
+      const fate = await this.#endure(() => this.#fateOf(ledger, cursor));
+      const { end, successor } = fate;
       const block = unread.shift();
       if (cursor.height > (end?.height ?? goalHeight)) {
+        if (cursor === start && (successor || !follow)) await this.#endure(() => this.#checkMark(ledger, start, fate));
         if (successor) return successor;
         if (!follow) break;
         await this.#rest();
       } else if (block) {
-        if (previous && block.header.parent !== hashHeader(previous)) refuseReplaced(previous);
-        previous = block.header;
+        compareMark(cursor, block.header);
         const { passed } = cursor;
         const events = await this.#endure(() => placer.place(block, passed, unread, signal));
-        cursor = { height: cursor.height + 1, passed: 0 };
-        yield { events, cursor: cursorAt(ledger.id, cursor.height) };
+        cursor = { height: cursor.height + 1, passed: 0, mark: markOf(hashHeader(block.header)) };
+        yield { events, cursor: cursorAt(ledger.id, cursor.height, 0, cursor.mark) };
       } else {
         // After an outage the fate is asked again, since the nodes may be gone for good.
         try {
@@ -156,6 +156,20 @@ export class EventReader {
     if (isAhead()) await nodes.ask((attempt) => history.header(attempt, 0), signal);
     const standing = isAhead() && (await prover.standing(signal));
     if (standing && standing.state !== "ended" && isAhead()) refuseCursor(ledger);
+  }
+
+  /** Checks the mark of a cursor after which no block is left to read. */
+  async #checkMark(ledger: Entry, cursor: Cursor, { end, successor }: Fate): Promise<void> {
+    const [{ id, nodes, history }, { signal }, height] = [ledger, this.#options, markedHeight(cursor)];
+    if (cursor.mark === undefined || height > (end?.height ?? history.highest)) return;
+    if (end?.hash && /[^0]/.test(end.hash)) {
+      if (markOf(end.hash) !== cursor.mark) refuseReplaced(id, height);
+      return;
+    }
+    const asked = nodes.ask((attempt) => history.header(attempt, height), signal);
+    // A predecessor's nodes do not run for ever, and a reader that has all of its blocks must get on without them.
+    const signed = await (successor ? asked.catch(() => undefined) : asked);
+    if (signed) compareMark(cursor, signed.header);
   }
 
   /** Returns a ledger's fate, or throws if that forbids going on from a cursor. */
@@ -231,8 +245,14 @@ function hasRoom(page: readonly Block[]): boolean {
   return page.flatMap(({ results }) => results).reduce((bytes, { length }) => bytes + length, 0) < 512 * 1024;
 }
 
-/** Ends a reader whose last block operators have replaced. A cursor alone would not show that. */
-function refuseReplaced({ height, ledger_id: id }: Header): never {
+/** Ends a reader whose last block operators have replaced, given the header of its height or of the next. */
+function compareMark(cursor: Cursor, header: Header): void {
+  const height = markedHeight(cursor);
+  const standing = header.height === height ? hashHeader(header) : header.parent;
+  if (cursor.mark !== undefined && markOf(standing) !== cursor.mark) refuseReplaced(header.ledger_id, height);
+}
+
+function refuseReplaced(id: number, height: number): never {
   throw new RangeError(
     `block ${height} of ledger ${id} was replaced after it was read, so what followed was undone; settle that, and go on from ${cursorAt(id, height)}, or from the first block that was given up`,
   );

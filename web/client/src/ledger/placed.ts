@@ -2,12 +2,13 @@
 
 import { type Deposit, depositAt } from "../application/deposit.js";
 import { transferAt } from "../application/transfers.js";
+import { hashHeader } from "../chain/header.js";
 import { decodeResult, type Event } from "../chain/result.js";
 import { parseTransaction } from "../chain/transaction.js";
 import { untilAborted } from "../nodes/waiting.js";
 import type { Catalog, Entry } from "../standing/catalog.js";
 import type { Block, Source } from "../verify/history.js";
-import { cursorAt } from "./cursor.js";
+import { cursorAt, markOf } from "./cursor.js";
 
 const pageTransactions = 200;
 /** How many blocks' memos are on their way at once. From 300 ms away, that reads twice as fast as the quickest ledger grows. */
@@ -90,13 +91,15 @@ function isOf(account?: string): (event: Event) => boolean {
 async function placeEvents(
   source: Entry,
   catalog: Catalog,
-  { header: { ledger_id, height, time, tx_count }, results }: Block,
+  { header, results }: Block,
   { passed, account, signal }: { passed: number; account?: string; signal?: AbortSignal },
 ): Promise<PlacedEvent[]> {
+  const { ledger_id, height, time, tx_count } = header;
+  const mark = markOf(hashHeader(header));
   const matches = results
     .map(decodeResult)
     .flatMap((result, txIndex) => result.events.map((event, index) => ({ result, txIndex, event, index })))
-    .map((match, before) => ({ ...match, cursor: cursorAt(ledger_id, height, before + 1) }))
+    .map((match, before) => ({ ...match, cursor: cursorAt(ledger_id, height, before + 1, mark) }))
     .slice(passed)
     .filter(({ event }) => isOf(account)(event));
   if (matches.length === 0) return [];
