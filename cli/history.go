@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +14,7 @@ func (p *program) historyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "history ACCOUNT",
 		Short: "List all that an account has done, from its opening balance",
-		Long: `List an account's opening balance, and then each of its events with the balance after it.
+		Long: `List an account's opening balance, and then each of its events. One that changes a balance has that change, with its sign, and the balance after it.
 This needs a node that keeps an index: start one with ` + "`harbor node run --index`" + `, and pass its URL to --node.
 Each line is verified, and the command fails if any is missing. To prove that, it reads the results of every block, from --since on.`,
 		Example: "  harbor history bob --ledger quill --node http://127.0.0.1:8080",
@@ -38,7 +39,7 @@ Each line is verified, and the command fails if any is missing. To prove that, i
 		for entries, err := range client.Statement(command.Context(), ledger, request) {
 			if err == nil {
 				err = console.PrintLines(p.Console, entries, func(entry client.Entry) string {
-					return fmt.Sprintf("%-8d %v  %s; balance %s", entry.Height, entry.Time, describeWithMemo(entry.Event, book), console.Amount(entry.Balance))
+					return describeEntry(entry, book)
 				})
 			}
 			if err != nil {
@@ -48,4 +49,31 @@ Each line is verified, and the command fails if any is missing. To prove that, i
 		return nil
 	}
 	return command
+}
+
+// describeEntry gives a change and a balance only to a line that moved funds, so that an offer does not read as a payment.
+func describeEntry(entry client.Entry, book addressBook) string {
+	change, balances := entry.Change, []string(nil)
+	if change != 0 || entry.Kind == client.OpeningBalance {
+		balances = append(balances, console.Amount(entry.Balance))
+	}
+	for _, holding := range entry.Holdings {
+		change += holding.Change
+		balances = append(balances, fmt.Sprintf("%s of asset %d", console.Amount(holding.Balance), holding.Asset))
+	}
+	line := fmt.Sprintf("%-8d %v %14s  %s", entry.Height, entry.Time, withSign(change), describeWithMemo(entry.Event, book))
+	if balances != nil {
+		line += "; balance " + strings.Join(balances, " and ")
+	}
+	return line
+}
+
+func withSign(change int64) string {
+	switch {
+	case change > 0:
+		return "+" + console.Amount(uint64(change))
+	case change < 0:
+		return "-" + console.Amount(uint64(-change))
+	}
+	return ""
 }

@@ -9,9 +9,7 @@ import (
 	"slices"
 
 	"harbor/api"
-	"harbor/app"
 	"harbor/chain"
-	"harbor/client/internal/verify"
 )
 
 // OpeningBalance is the kind of a history's first entry, whose amount is what the account held as the ledger or the period started.
@@ -20,8 +18,13 @@ const OpeningBalance = "opening_balance"
 // An Entry is a proven event from or to an account. Its cursor is zero, since only all of a block's results prove that.
 type Entry struct {
 	Event
-	// Balance is what the account then holds of the ledger's own currency.
+	// Change is what the event added to the account's balance of the ledger's own currency, or with a minus took from it.
+	// Add these up, and not the amounts: an offer or an undelegation has an amount too, and changes no balance.
+	Change int64 `json:"change"`
+	// Balance is what the account then holds of that currency.
 	Balance uint64 `json:"balance"`
+	// Holdings has the other ledger's currency that the event moved, if any. The opening has all that the account held.
+	Holdings []Holding `json:"holdings,omitempty"`
 }
 
 // History yields all that an account has done on this ledger, a page at a time, from a node that keeps an index.
@@ -35,7 +38,7 @@ func (l *Ledger) History(ctx context.Context, account chain.Address) iter.Seq2[[
 }
 
 // HistoryTrustingIndex is History for the node's own operator, and reads only the blocks that the index names. It ends in
-// an error unless the entries add up to today's proven balance, but a node could leave out some that cancel each other.
+// an error unless the entries add up to today's proven balances, but a node could leave out some that cancel each other.
 func (l *Ledger) HistoryTrustingIndex(ctx context.Context, account chain.Address) iter.Seq2[[]Entry, error] {
 	return Statement(ctx, l, StatementRequest{Account: account, TrustIndex: true})
 }
@@ -49,7 +52,8 @@ type StatementRequest struct {
 }
 
 // Statement is History for a period. Nodes keep no past state, so it works the opening balance out from today's.
-// For that it first reads from the period's start to the newest block.
+// For that it first reads from the period's start to the newest block. So it does for what a successor took over of
+// other ledgers' currencies.
 func Statement(ctx context.Context, l *Ledger, request StatementRequest) iter.Seq2[[]Entry, error] {
 	return func(yield func([]Entry, error) bool) {
 		r := historyReader{request, l}
@@ -80,18 +84,15 @@ func (r *historyReader) read(ctx context.Context, take func([]Entry) bool) error
 	if err := l.checkNameBy(&fate); err != nil {
 		return err
 	}
-	// A node keeps only its newest state, so the entries must add up to that even if it was undone.
-	closing, err := despiteUndone(ctx, l, func() (Answer[uint64], error) {
-		return verify.Query(ctx, l.verifier.WithUndone(), app.Balance, app.BalanceRequest{Account: r.Account})
-	})
+	closing, err := r.closing(ctx)
 	if err != nil {
 		return err
 	}
-	last, err := r.lastBefore(ctx, cmp.Or(r.Until, chain.EndOfTime), closing.Height)
+	last, err := r.lastBefore(ctx, cmp.Or(r.Until, chain.EndOfTime), closing.height)
 	if err != nil {
 		return err
 	}
-	listed, err := r.opening(ctx, closing, last)
+	listed, held, err := r.opening(ctx, closing, last)
 	if err != nil {
 		return err
 	}
@@ -102,17 +103,19 @@ func (r *historyReader) read(ctx context.Context, take func([]Entry) bool) error
 			return err
 		}
 		if from == 1 && last > 0 {
-			entries[0], listed = page.opening, page.opening
+			held.own = int64(page.opening.Balance)
+			listed = openingOf(r.Account, held, page.opening.Event)
+			entries[0] = listed
 		}
 		for _, entry := range page.entries {
-			entry.Balance = entry.applyTo(listed.Balance, r.Account)
+			held.post(&entry, r.Account)
 			entries, listed = append(entries, entry), entry
 		}
 		// This comes between reading and yielding, since a slow caller may have let a takeover pass.
 		if fateUnknown == nil {
 			fate, fateUnknown = l.tracker.Recheck(ctx)
 		}
-		if undone, is := errors.AsType[*Undone](l.keptBy(&fate, fateUnknown, closing.Height)); is && undone.Successor.Lacks(listed.Height) {
+		if undone, is := errors.AsType[*Undone](l.keptBy(&fate, fateUnknown, closing.height)); is && undone.Successor.Lacks(listed.Height) {
 			lacked := slices.IndexFunc(entries, func(e Entry) bool { return undone.Successor.Lacks(e.Height) })
 			if undone.Height = listed.Height; lacked >= 0 {
 				if undone.Height = entries[lacked].Height; !take(entries[:lacked]) {
@@ -125,7 +128,7 @@ func (r *historyReader) read(ctx context.Context, take func([]Entry) bool) error
 			return nil
 		}
 	}
-	if err := r.checkSum(ctx, listed.Balance, last, closing); err != nil {
+	if err := r.checkSum(ctx, held, last, closing); err != nil {
 		return err
 	}
 	// The caller may have been slow over the last page too.
@@ -133,11 +136,11 @@ func (r *historyReader) read(ctx context.Context, take func([]Entry) bool) error
 		fate, fateUnknown = l.tracker.Recheck(ctx)
 	}
 	switch {
-	case last < closing.Height:
+	case last < closing.height:
 		// A later block has shown that the period is over.
 		endUnknown = nil
-	case closing.Height < end.Height:
-		endUnknown = fmt.Errorf("the node has blocks only up to %d, and %v went on to block %d; let it catch up", closing.Height, l, end.Height)
+	case closing.height < end.Height:
+		endUnknown = fmt.Errorf("the node has blocks only up to %d, and %v went on to block %d; let it catch up", closing.height, l, end.Height)
 	}
 	return cmp.Or(l.keptBy(&fate, fateUnknown, listed.Height), endUnknown)
 }
@@ -165,54 +168,27 @@ func (r *historyReader) lastBefore(ctx context.Context, t chain.Time, newest uin
 	return first - 1, nil
 }
 
-// opening returns the zero Entry if the first page will bring it.
-func (r *historyReader) opening(ctx context.Context, closing Answer[uint64], last uint64) (Entry, error) {
-	height, err := r.lastBefore(ctx, r.Since, closing.Height)
+// opening returns the zero Entry, and only other ledgers' currencies, if the first page will bring the rest.
+func (r *historyReader) opening(ctx context.Context, closing closingBalances, last uint64) (_ Entry, held purse, _ error) {
+	height, err := r.lastBefore(ctx, r.Since, closing.height)
+	if err == nil && (height > 0 || closing.isSuccessor) {
+		held, err = r.heldAfter(ctx, height, closing)
+	}
 	if err != nil || height == 0 && last > 0 {
-		return Entry{}, err
+		return Entry{}, held, err
 	}
 	if height == 0 {
 		page, err := askHistory(ctx, r.ledger, r.Account, 1, 1)
-		return page.opening, err
-	}
-	gain, err := r.gain(ctx, height+1, closing.Height)
-	if err == nil && closing.Value-gain > chain.MaxAmount {
-		err = fmt.Errorf("the history gains more than the account holds, so %w", errLeftOut)
+		held.own = int64(page.opening.Balance)
+		return openingOf(r.Account, held, page.opening.Event), held, err
 	}
 	// Nothing proves a balance at a time after the newest block.
-	return openingOf(r.Account, closing.Value-gain, Event{Ledger: r.ledger.domain.Ledger, Height: height, Time: min(r.Since, closing.Time)}), err
+	return openingOf(r.Account, held, Event{Ledger: r.ledger.domain.Ledger, Height: height, Time: min(r.Since, closing.time)}), held, nil
 }
 
-func openingOf(account chain.Address, held uint64, place Event) Entry {
-	place.Event = chain.Event{Kind: OpeningBalance, To: account, Amount: held}
-	return Entry{place, held}
-}
-
-// gain returns how the account's balance changed in some blocks. A loss wraps round.
-func (r *historyReader) gain(ctx context.Context, from, to uint64) (gain uint64, _ error) {
-	for from <= to {
-		page, err := r.page(ctx, from, to)
-		if err != nil {
-			return 0, err
-		}
-		for _, entry := range page.entries {
-			gain = entry.applyTo(gain, r.Account)
-		}
-		from = page.last + 1
-	}
-	return gain, nil
-}
-
-// checkSum holds the balance after a block against the proven one. Whole blocks need no such check, so it reads no more of those.
-func (r *historyReader) checkSum(ctx context.Context, balance, height uint64, closing Answer[uint64]) error {
-	if height < closing.Height && !r.TrustIndex {
-		return nil
-	}
-	gain, err := r.gain(ctx, height+1, closing.Height)
-	if err == nil && balance+gain != closing.Value {
-		return fmt.Errorf("the history adds up to %d, but the account holds %d at block %d, so %w", int64(balance+gain), closing.Value, closing.Height, errLeftOut)
-	}
-	return err
+func openingOf(account chain.Address, held purse, place Event) Entry {
+	place.Event = chain.Event{Kind: OpeningBalance, To: account, Amount: uint64(held.own)}
+	return Entry{Event: place, Balance: place.Amount, Holdings: held.holdings()}
 }
 
 func (r *historyReader) page(ctx context.Context, from, to uint64) (historyPage, error) {
@@ -252,18 +228,4 @@ func (l *Ledger) checkComplete(ctx context.Context, account chain.Address, from 
 		return fmt.Errorf("the history repeats an event of block %d", entries[0].Height)
 	}
 	return nil
-}
-
-// applyTo returns an account's balance after the entry.
-func (e *Entry) applyTo(balance uint64, account chain.Address) uint64 {
-	if e.Kind != chain.EventTransfer && e.Kind != chain.EventFee && e.Kind != chain.EventBurn {
-		return balance
-	}
-	if e.From == account {
-		balance -= e.Amount
-	}
-	if e.To == account {
-		balance += e.Amount
-	}
-	return balance
 }

@@ -66,7 +66,7 @@ func (l *Ledger) believeOpening(ctx context.Context, account chain.Address, proo
 		return Entry{}, err
 	}
 	held, err := l.verifier.OpeningBalance(genesis, account, proof)
-	return openingOf(account, held, Event{Ledger: l.domain.Ledger, Time: genesis.Time}), err
+	return openingOf(account, purse{own: int64(held)}, Event{Ledger: l.domain.Ledger, Time: genesis.Time}), err
 }
 
 func (l *Ledger) believeHistoryBlock(ctx context.Context, header *chain.Header, block *harborv1.HistoryBlock, account chain.Address) ([]Event, error) {

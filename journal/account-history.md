@@ -58,11 +58,11 @@ one line before the period and its opposite after, and every balance in the stat
 
 ## What a history proves
 
-The first line is the `opening_balance`. Each later one is an event, with the `balance` after it in the ledger's own currency.
+The first line is the `opening_balance`. Each later one is an event, with its `change` and the `balance` after it, and [`holdings`](bugs/explorer-rows-do-not-add-up.md) for other ledgers' currencies.
 A successor's history starts from what it took over, so ask for its predecessor by id.
 
 The command fails if a line is missing or a takeover has undone one. To prove that none is missing, it reads every block, which takes minutes for each day of a loaded ledger.
-With your own node, `--trust-index` reads only the blocks that name the account. A node could then leave out lines that cancel each other, or are in another currency.
+With your own node, `--trust-index` reads only the blocks that name the account. A node could then leave out lines that cancel each other.
 `events --account` takes that flag too, and there a node could leave out any line.
 
 A day starts at midnight in UTC; a time names its zone, as in `2027-01-31T09:30:00+01:00`. The period ends just before `--until`. Neither command reads a block before `--since`.

@@ -154,8 +154,8 @@ notice warns that this host may be the one that is cut off.
 - **Lost to penalties** gives each loss, the offence, and the stake that the account had behind the offender. It comes from the
   provider's state, so it stays after the blocks are pruned. What was burned before version 3 of the rules is not there;
   `harbor stake slashes` finds that in the blocks.
-- **A slash** shows in the activity as one `charged` row for each place that it was taken from, and those amounts add up to the
-  loss. The `slash`, `charge` and `burn` rows give their totals in words.
+- **A slash** shows in the activity as one `charged` row for each place that it was taken from, and those figures add up to the
+  loss. They are notes, since [only a change of a balance has an amount](bugs/explorer-rows-do-not-add-up.md).
 - **Accounts without a key** show by name: the fee pool, the stake pool, launch deposits, the lending pool, fee credit, and `other ledgers`,
   which holds what has been transferred out. One that a builder's application declares shows as its address.
 

@@ -122,8 +122,9 @@ func readHistory(sh shell) {
 	started, err := bufio.NewReader(out).ReadString('\n')
 	require.NoError(sh, err)
 	var history string
+	api := sh.parse(started)["api"].(string)
 	sh.await("the follower gives a history", func() bool {
-		history, _, err = sh.try("--json history bob --ledger mint --node", sh.parse(started)["api"].(string))
+		history, _, err = sh.try("--json history bob --ledger mint --node", api)
 		return err == nil
 	})
 	var got []string
@@ -132,6 +133,7 @@ func readHistory(sh shell) {
 		got = append(got, fmt.Sprintf("%v %v %v %v", line["kind"], line["amount"], line["balance"], line["memo"]))
 	}
 	require.Equal(sh, []string{"opening_balance 500 500 ", "transfer 25 525 invoice-7", "fee 2 523 ", "transfer 10 513 "}, got)
+	require.Regexp(sh, `(?s) \+25  transfer .*balance 525\n.* -2  fee .* -10  transfer .*balance 513`, sh.run("history bob --ledger mint --node", api))
 }
 
 func TestAFollowerOfEventsMayStartDuringAnOutage(t *testing.T) {

@@ -7,12 +7,16 @@ const listFormat = new Intl.ListFormat("en-GB");
 /** Writes a number exactly, with its thousands set apart. */
 export const exact = (value: number | bigint) => exactFormat.format(value);
 
-/** Writes an amount in units, and as the issuer writes it. */
-export function written(amount: number | bigint, { decimals, symbol }: { decimals: number; symbol: string }): string {
-  if (decimals === 0) return `${exact(amount)} ${symbol}`;
+/** Returns the sign of a change. Zero has none. */
+export const signOf = (change: number | bigint) => (change > 0 ? "+" : change < 0 ? "-" : "");
+
+/** Writes an amount in units, and as the issuer writes it, each after any sign. */
+export function written(amount: number | bigint, issue: { decimals: number; symbol: string }, sign = ""): string {
+  const { decimals, symbol } = issue;
+  if (decimals === 0) return `${sign}${exact(amount)} ${symbol}`;
   const digits = String(amount).padStart(decimals + 1, "0");
   const decimal = `${exact(BigInt(digits.slice(0, -decimals)))}.${digits.slice(-decimals)} ${symbol}`;
-  return `${exact(amount)} (${decimal.trim()})`;
+  return `${sign}${exact(amount)} (${sign}${decimal.trim()})`;
 }
 
 /** Writes a number in three digits, as 1.25M. */

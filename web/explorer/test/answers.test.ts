@@ -135,7 +135,7 @@ test("an item is found by its number, and its page follows it from its minter to
 
   await visitor.card("Summary").getByText(bob).click();
   await page.getByRole("button", { name: "tessel" }).click();
-  assert.deepEqual(await visitor.amountsIn("Activity on tessel"), [900_000_000]);
+  assert.deepEqual(await visitor.amountsIn("Activity on tessel"), [-900_000_000]);
   await visitor.photograph("account-with-item");
   await visitor.onPhone(async () => {
     const sale = visitor.row("Activity on tessel", "item sold");
@@ -315,7 +315,14 @@ test("the rows of a slash add up to the loss, in its block and in its holder's a
   const total = async (name: string, except?: string) =>
     (await visitor.amountsIn(name, except)).reduce((a, b) => a + b, 0);
   await visitor.open(`account/${operator}`);
-  assert.equal(await total("Activity on provider"), 50_000);
+  // Stake is not in the balance, so its loss is a note with no amount.
+  await visitor.row("Activity on provider", /charge: 50,000 in all/).waitFor();
+  const charges = await visitor
+    .card("Activity on provider")
+    .getByText(/^charged \w+: /)
+    .allInnerTexts();
+  assert.deepEqual(charges, ["charged bond: 50,000"]);
+  assert.equal(await total("Activity on provider"), 0);
   await visitor.open(`ledger/provider/block/${penalties[0]?.slash_height}`);
   const rows = await visitor.card("The block's own events").innerText();
   // The fees of an earlier test may reach the provider in that very block.

@@ -63,10 +63,12 @@ export class Visitor {
   }
 
   /** Returns the amounts in a card's table, once it has rows, without those of rows that have some text. */
-  async amountsIn(name: string, except?: string): Promise<number[]> {
+  async amountsIn(name: string, except?: string | RegExp): Promise<number[]> {
     const rows = this.card(name).locator("tbody tr");
     await rows.first().waitFor();
-    const cells = await (except ? rows.filter({ hasNotText: except }) : rows).locator("td.number").allInnerTexts();
+    const cells = await (except ? rows.filter({ hasNotText: except }) : rows)
+      .locator('td.number:not([data-head="Balance"]:not(:last-child))')
+      .allInnerTexts();
     return cells.filter(Boolean).map((text) => Number.parseInt(text.replaceAll(",", ""), 10));
   }
 

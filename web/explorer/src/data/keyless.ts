@@ -25,3 +25,6 @@ export const keylessAccounts = new Map([
     { name: "fee credit", purpose: "It holds what sponsors have put up to pay other accounts' fees." },
   ],
 ]);
+
+/** Reports whether an account is the one through which funds leave for other ledgers, and arrive. */
+export const isAbroad = (account: string) => keylessAccounts.get(account)?.name === "other ledgers";

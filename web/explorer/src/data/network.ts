@@ -165,7 +165,7 @@ export function useLiveNetwork(home: GetStatusResponse): Network {
     live,
     outages: useOutages(live),
     heirOf,
-    issueOf: (asset) => homes.filter(({ currency }) => currency === asset).map(issueAt)[0] ?? {},
+    issueOf: (asset) => homes.filter(({ id, currency }) => currency === asset || id === asset).map(issueAt)[0] ?? {},
     overview: { value: problem ? undefined : value?.overview, problem },
   };
 }

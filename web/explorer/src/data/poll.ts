@@ -118,7 +118,8 @@ export function useReadings<Item extends { key: string }, T>(
   return (item) => readings.get(item.key) ?? {};
 }
 
-function explain(error: unknown): string {
+/** Says why a read failed. */
+export function explain(error: unknown): string {
   if (!(error instanceof ConnectError)) return error instanceof Error ? error.message : String(error);
   // A TypeError is all that fetch tells of a connection that failed.
   if (error.cause instanceof TypeError) return "the node cannot be reached";

@@ -1,6 +1,6 @@
 // The answers of the built-in applications' queries, as far as the explorer reads them. The Go types define them.
 
-import type { GetTransactionResponse, Service } from "@harbor/client/api";
+import type { GetTransactionResponse, QueryRequest, Service } from "@harbor/client/api";
 import type { Call } from "./poll.js";
 
 /** Why stake that left in some block has not been paid. */
@@ -190,7 +190,23 @@ export interface End {
   by: "closings" | "vote" | "takeover";
 }
 
-/** Runs a query, and throws its explanation if it fails, with the code as the cause. */
+/** Which states a query may be answered from. */
+type State = Partial<Pick<QueryRequest, "minHeight" | "takesUndone">>;
+
+/** Runs a query, and throws its explanation if it fails, with the code as the cause. It also gives the answer's block. */
+export async function queryWithHeight<Name extends keyof Answers>(
+  service: Service,
+  name: Name,
+  request: object,
+  call: Call,
+  state: State,
+): Promise<{ answer: Answers[Name]; height: number }> {
+  const response = await service.query({ name, requestJson: JSON.stringify(request), ...state }, call);
+  if (response.failure) throw new Error(response.detail, { cause: response.failure });
+  return { answer: JSON.parse(response.answerJson), height: Number(response.height) };
+}
+
+/** Is queryWithHeight for the answer alone. */
 export async function query<Name extends keyof Answers>(
   service: Service,
   name: Name,
@@ -198,12 +214,7 @@ export async function query<Name extends keyof Answers>(
   call: Call,
   minHeight = 0,
 ): Promise<Answers[Name]> {
-  const answer = await service.query(
-    { name, requestJson: JSON.stringify(request), minHeight: BigInt(minHeight) },
-    call,
-  );
-  if (answer.failure) throw new Error(answer.detail, { cause: answer.failure });
-  return JSON.parse(answer.answerJson);
+  return (await queryWithHeight(service, name, request, call, { minHeight: BigInt(minHeight) })).answer;
 }
 
 const maxPages = 16;
@@ -225,15 +236,22 @@ export async function queryAll<Name extends "ledgers" | "validators" | "stake" |
 
 const holdingsPerPage = 256;
 
-/** Returns all that an account holds of other ledgers' currencies. A full page is the only sign that more may follow. */
-export async function queryHoldings(service: Service, account: string, call: Call): Promise<Holding[]> {
-  const all: Holding[] = [];
-  for (let page = 0; page < maxPages && all.length === page * holdingsPerPage; page++) {
-    const from = (all.at(-1)?.asset ?? -1) + 1;
-    all.push(...(await query(service, "harbor-assets", { account, from }, call)).holdings);
+/** Returns what an account holds of other ledgers' currencies, by pages. A full page is the only sign that more may follow. */
+export async function holdingsPages(service: Service, account: string, call: Call, state: State = {}) {
+  const pages: { from: number; height: number; holdings: Holding[] }[] = [];
+  for (let from = 0; pages.length < maxPages; ) {
+    const { answer, height } = await queryWithHeight(service, "harbor-assets", { account, from }, call, state);
+    pages.push({ from, height, holdings: answer.holdings });
+    const lastOfFull = answer.holdings[holdingsPerPage - 1];
+    if (!lastOfFull) return pages;
+    from = lastOfFull.asset + 1;
   }
-  return all;
+  throw new Error(`the list has over ${maxPages} pages; read it with harbor query`);
 }
+
+/** Returns all that an account holds of other ledgers' currencies. */
+export const queryHoldings = async (service: Service, account: string, call: Call) =>
+  (await holdingsPages(service, account, call)).flatMap(({ holdings }) => holdings);
 
 /** An item, or why there is none: it was burned, or never minted. */
 export type ItemLookup = { found?: Item; absence?: string };

@@ -1,18 +1,16 @@
-import { type Activity as ActivityPage, type PlacedEntry, readActivity } from "../data/activity.js";
-import { fateOf, useLastHeight } from "../data/ending.js";
 import { keylessAccounts } from "../data/keyless.js";
 import { type Ledger, useNetwork } from "../data/network.js";
 import { slowPeriodMs, useReading } from "../data/poll.js";
 import { query, queryAll } from "../data/queries.js";
 import { exact, sum } from "../format.js";
 import { Balances, ForeignBalances } from "../parts/balances.js";
-import { entryColumns } from "../parts/events.js";
 import { Keys } from "../parts/keys.js";
-import { Badge, Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
-import { BlockLink, Currency, ItemLink, Moment, TransactionLink, UserText, ValidatorLink } from "../parts/links.js";
+import { Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
+import { Currency, ItemLink, UserText, ValidatorLink } from "../parts/links.js";
 import { Losses } from "../parts/losses.js";
 import { Money } from "../parts/money.js";
 import { numberOf, usePages } from "../parts/pages.js";
+import { AccountStatement } from "../parts/statement.js";
 import { Retirement } from "../parts/succession.js";
 import { Withdrawals } from "../parts/withdrawals.js";
 import { choice, choose } from "../route.js";
@@ -87,7 +85,7 @@ export function AccountPage({ account }: { account: string }) {
         <Retirement ledger={ledger} />
         {ledger.application === "lending" && <Loan ledger={ledger} account={account} />}
         {ledger.application === "items" && <Items ledger={ledger} account={account} />}
-        <Activity ledger={ledger} account={account} />
+        <AccountStatement ledger={ledger} account={account} />
       </div>
     </>
   );
@@ -171,44 +169,6 @@ function Items({ ledger, account }: Holding) {
                 ),
               ],
               ["For sale at", ({ price }) => price && <Money asset={ledger.currency} amount={price} />, "number"],
-            ]}
-          />
-        )}
-      </Loaded>
-      {buttons}
-    </Card>
-  );
-}
-
-function Activity({ ledger, account }: Holding) {
-  const [reading, buttons] = usePages<ActivityPage>({
-    name: "activity",
-    read: (cursor, call, last) => readActivity(ledger, account, cursor, call, last),
-    next: (page) => page.older,
-    periodMs: slowPeriodMs,
-    labels: ["Newer", "Older"],
-  });
-  const [found, lastHeight] = [reading.value, useLastHeight(ledger)];
-  const blockOf = ({ height }: PlacedEntry) => {
-    const fate = fateOf(height, lastHeight);
-    return (
-      <>
-        <BlockLink ledger={ledger.id} height={height} /> {fate !== "succeeded" && <Badge state={fate} />}
-      </>
-    );
-  };
-  return (
-    <Card title={`Activity on ${ledger.label}`} note={found && `in blocks ${exact(found.from)} to ${exact(found.to)}`}>
-      <Loaded reading={reading}>
-        {({ entries }) => (
-          <Table
-            rows={entries.toReversed()}
-            empty="It has no activity in these blocks."
-            columns={[
-              ...entryColumns<PlacedEntry>(ledger),
-              ["Transaction", ({ id }) => id && <TransactionLink ledger={ledger} id={id} />],
-              ["Block", blockOf],
-              ["Time", ({ timeMs }) => <Moment at={timeMs} />],
             ]}
           />
         )}

@@ -5,7 +5,8 @@ import type { Ledger } from "../data/network.js";
 import { useReading } from "../data/poll.js";
 import type { Vote } from "../data/queries.js";
 import { allListed, counted, exact, percent, sum } from "../format.js";
-import { Arguments, Events } from "../parts/events.js";
+import { Arguments } from "../parts/arguments.js";
+import { Events } from "../parts/events.js";
 import { Badge, Card, Facts, Heading, Loaded, Notice, Table } from "../parts/layout.js";
 import {
   AccountLink,
@@ -93,7 +94,7 @@ export function BlockPage({ ledger, height }: { ledger: Ledger; height: number }
                 columns={[
                   ["Id", (tx) => <TransactionLink ledger={ledger} id={tx.id} />],
                   ["Status", (_, index) => <Badge state={statusOf(block.results[index])} />],
-                  ["Sender", (tx) => <AccountLink address={tx.sender} />],
+                  ["Sender", (tx) => <AccountLink address={tx.sender} on={ledger.id} />],
                   [
                     "Operation",
                     ({ operations: [first, ...rest] }) =>

@@ -20,8 +20,8 @@ export function ItemPage({ ledger, item }: { ledger: Ledger; item: number }) {
               <Card title="Summary">
                 <Facts
                   of={{
-                    Owner: <AccountLink address={found.owner} whole />,
-                    "Minted by": <AccountLink address={found.minter} whole />,
+                    Owner: <AccountLink address={found.owner} on={ledger.id} whole />,
+                    "Minted by": <AccountLink address={found.minter} on={ledger.id} whole />,
                     Price: found.price ? <Money asset={ledger.currency} amount={found.price} /> : "not for sale",
                   }}
                 />

@@ -4,7 +4,8 @@ import type { Ledger } from "../data/network.js";
 import { livePeriodMs, useReading } from "../data/poll.js";
 import { useTransferStatuses } from "../data/transfers.js";
 import { exact, worded } from "../format.js";
-import { Arguments, Events } from "../parts/events.js";
+import { Arguments } from "../parts/arguments.js";
+import { Events } from "../parts/events.js";
 import { KeyLinks } from "../parts/keys.js";
 import { Badge, Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
 import { AccountLink, BlockLink, LedgerLink, Moment, TransactionLink, UserText } from "../parts/links.js";
@@ -66,11 +67,13 @@ export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) 
                     </>
                   ),
                   Time: block?.header && <Moment at={block.header.timeMs} whole />,
-                  Sender: tx && <AccountLink address={tx.sender} whole />,
-                  [tx?.proposal ? "Last approval by" : "Signed by"]: !!tx?.keys.length && <KeyLinks keys={tx.keys} />,
+                  Sender: tx && <AccountLink address={tx.sender} on={ledger.id} whole />,
+                  [tx?.proposal ? "Last approval by" : "Signed by"]: !!tx?.keys.length && (
+                    <KeyLinks keys={tx.keys} on={ledger.id} />
+                  ),
                   Proposal:
                     !!tx?.proposal && `${exact(tx.proposal)}. Its earlier approvals are in the sender’s activity`,
-                  "Fee paid by": tx?.payer && <AccountLink address={tx.payer} whole />,
+                  "Fee paid by": tx?.payer && <AccountLink address={tx.payer} on={ledger.id} whole />,
                   Memo: tx?.memo && <UserText text={tx.memo} />,
                   After: tx?.after && <TransactionLink ledger={ledger} id={tx.after} />,
                   "Fee allowed": tx && <Money asset={ledger.currency} amount={tx.maxFee} />,

@@ -35,7 +35,7 @@ export function ValidatorPage({ name }: { name: string }) {
                 of={{
                   Stake: `${exact(v.stake)} from ${counted(v.holders, "account")}`,
                   Commission: commissionOf(name),
-                  Operator: <AccountLink address={v.operator} whole />,
+                  Operator: <AccountLink address={v.operator} on={0} whole />,
                   "Signing key": <code>{v.key}</code>,
                   "Peer address": <UserText text={v.address} />,
                   API: v.api && <UserText text={v.api} />,
@@ -127,7 +127,7 @@ function Delegators({ name }: { name: string }) {
             rows={delegators.slice(0, mostDelegators)}
             empty="It has none."
             columns={[
-              ["Account", ({ account }) => <AccountLink address={account} />],
+              ["Account", ({ account }) => <AccountLink address={account} on={0} />],
               ["Bonded", ({ amount }) => exact(amount), "number"],
               ["Unbonding", ({ unbonding }) => exact(unbonding), "number"],
             ]}

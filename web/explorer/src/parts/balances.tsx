@@ -40,7 +40,7 @@ export function Unread({ readingOf }: { readingOf: (ledger: Ledger) => Reading<u
 type Funds = Holding & { ban?: "frozen" | "paused"; credit?: number };
 
 async function withBan({ service }: Ledger, account: string, held: Funds, call: Call): Promise<Funds> {
-  if (held.amount === 0 || held.asset === 0) return held;
+  if (held.asset === 0) return held;
   const { frozen, paused } = await query(service, "harbor-frozen", { asset: held.asset, account }, call);
   return { ...held, ban: frozen[0] === account ? "frozen" : paused ? "paused" : undefined };
 }

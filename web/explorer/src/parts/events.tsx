@@ -1,10 +1,10 @@
-import { type Event, type Operation, parseExact, stringifyExact, transferOf } from "@harbor/client/api";
-import { type Entry, joined } from "../data/entries.js";
-import type { Ledger } from "../data/network.js";
+import { type Event, transferOf } from "@harbor/client/api";
+import { assetMoved, type Entry, entriesOf, isMovement } from "../data/entries.js";
+import { type Ledger, useNetwork } from "../data/network.js";
 import { exact, worded } from "../format.js";
 import { type Column, Table } from "./layout.js";
 import { AccountLink, Currency, ItemLink, LedgerLink, UserText } from "./links.js";
-import { Money } from "./money.js";
+import { isBuiltIn, Money } from "./money.js";
 
 /** The provider's events that only give the total of others: a slash is its holders' charges, and each of those its parts. */
 const totals = new Set(["slash", "slash_raised", "charge"]);
@@ -38,37 +38,38 @@ function assetOf(ledger: Ledger, event: Event): number | undefined {
   return isReward || event.kind === "asset:moved" ? Number(event.subject) : transferOf(event)?.asset;
 }
 
-/** Returns who gave and who got. A transfer names its true sender, who is also the one that a return pays. */
-function partiesOf({ event, movement }: Entry): { from: string; to: string } {
-  if (event.kind === "asset:returned") return { from: "", to: event.from };
-  return transferOf(event) ? event : (movement ?? event);
+/** Who gave or who got. A transfer names its true ends, each on its own ledger, and a return pays its sender. */
+function Party({ ledger, entry: { event, movement }, side }: { ledger: Ledger; entry: Entry; side: "from" | "to" }) {
+  const { ledgers, heirOf } = useNetwork();
+  const transfer = transferOf(event);
+  if (event.kind === "asset:returned")
+    return side === "to" ? <AccountLink address={event.from} on={ledger.id} /> : null;
+  if (!transfer) return <AccountLink address={(movement ?? event)[side]} on={ledger.id} />;
+  const isHere = (event.kind === "asset:sent") === (side === "from");
+  const far = ledgers.find(({ id }) => id === (side === "from" ? transfer.origin : transfer.destination));
+  return <AccountLink address={event[side]} on={isHere || !far ? ledger.id : heirOf(far).id} />;
 }
 
-/** A sponsored account sees the event without its movement, since the funds went to the pool of credit. */
-const isCredit = ({ event, movement }: Entry) => event.kind === "fee:sponsored" && !movement;
-
-/** The columns that describe an entry. A total stays out of the amounts, so that they add up to what moved. */
-export function entryColumns<Row extends Entry>(ledger: Ledger, moreTotals: Row[] = []): Column<Row>[] {
-  const isTotal = (row: Row) => ledger.id === 0 && (totals.has(row.event.kind) || moreTotals.includes(row));
+/** The columns that describe an entry. Only movements have amounts, with a sign if the row has its `change`. */
+export function entryColumns<Row extends Entry & { change?: bigint }>(ledger: Ledger): Column<Row>[] {
   return [
     [
       "Event",
       (row) => (
         <span class="prose">
           <UserText text={nameOf(row.event)} />
-          {isTotal(row) && <span class="muted"> of {exact(row.event.amount)} in all, taken in the “charged” rows</span>}
-          {isCredit(row) && (
+          {row.event.amount > 0 && (!row.movement || row.change === 0n) && (
             <span class="muted">
-              : <Money asset={ledger.currency} amount={row.event.amount} />, which pays only fees
+              : <Figure ledger={ledger} event={row.event} />
             </span>
           )}
         </span>
       ),
     ],
     ["Subject", (row) => <Subject ledger={ledger} entry={row} />],
-    ["Amount", (row) => !isTotal(row) && !isCredit(row) && <Amount ledger={ledger} event={row.event} />, "number"],
-    ["From", (row) => <AccountLink address={partiesOf(row).from} />],
-    ["To", (row) => <AccountLink address={partiesOf(row).to} />],
+    ["Amount", (row) => <Amount ledger={ledger} entry={row} change={row.change} />, "number"],
+    ["From", (row) => <Party ledger={ledger} entry={row} side="from" />],
+    ["To", (row) => <Party ledger={ledger} entry={row} side="to" />],
   ];
 }
 
@@ -95,65 +96,35 @@ function Subject({ ledger, entry: { event, memo } }: { ledger: Ledger; entry: En
   return <UserText text={event.subject} />;
 }
 
-function Amount({ ledger, event }: { ledger: Ledger; event: Event }) {
-  // A commission's amount is a rate, in millionths.
-  if (ledger.id === 0 && event.kind === "commission") return <>{Number(event.amount) / 10_000}%</>;
-  if (!event.amount) return null;
-  const asset = assetOf(ledger, event);
+function Amount({ ledger, entry: { event, movement }, change }: { ledger: Ledger; entry: Entry; change?: bigint }) {
+  if (!movement) return null;
+  const asset = assetMoved(movement, ledger.currency);
   return (
     <>
-      <Money asset={asset ?? ledger.currency} amount={event.amount} />{" "}
-      {asset !== undefined && <Currency asset={asset} />}
+      <Money asset={asset} amount={change ?? movement.amount} isSigned={change !== undefined} />{" "}
+      {(asset !== ledger.currency || assetOf(ledger, event) !== undefined) && <Currency asset={asset} />}
     </>
   );
 }
 
-/** A list of events. */
-export function Events({ ledger, events }: { ledger: Ledger; events: Event[] }) {
-  const entries = joined(
-    events.map((event) => ({ event })),
-    ledger.application,
-  );
-  // What was charged is then burned from the pool of stake, which is the same loss once more.
-  const burns = entries.filter(
-    ({ event }, index) => event.kind === "burn" && entries[index - 1]?.event.kind.startsWith("charged_"),
-  );
-  return <Table rows={entries} columns={entryColumns(ledger, burns)} empty="There are none." />;
+/** The number in an event that changed no balance, such as a price, a debt or stake. */
+function Figure({ ledger, event }: { ledger: Ledger; event: Event }) {
+  const asset = assetOf(ledger, event);
+  const funds = <Money asset={asset ?? ledger.currency} amount={event.amount} />;
+  if (asset !== undefined)
+    return (
+      <>
+        {funds} <Currency asset={asset} />
+      </>
+    );
+  if (event.kind === "fee:sponsored") return <>{funds}, which pays only fees</>;
+  // A commission's amount is a rate, in millionths.
+  if (ledger.id === 0 && event.kind === "commission") return <>{Number(event.amount) / 10_000}%</>;
+  if (ledger.id === 0 && totals.has(event.kind)) return <>{funds} in all, taken in the “charged” rows</>;
+  return isBuiltIn(ledger) || isMovement(event) ? funds : exact(event.amount);
 }
 
-const builtIn = ["payments", "items", "lending"];
-
-/** An operation's arguments, with each address, item and currency as a link. */
-export function Arguments({ ledger, operation }: { ledger: Ledger; operation: Operation }) {
-  const parsed = parseExact(operation.argumentsJson || "null");
-  if (typeof parsed !== "object" || parsed === null) return <UserText text={operation.argumentsJson} />;
-  const shown = (name: string, value: unknown) => {
-    if (typeof value === "string")
-      return name !== "memo" && /^hb1[a-z0-9]{38}$/.test(value) ? (
-        <AccountLink address={value} />
-      ) : (
-        <UserText text={value} />
-      );
-    if (typeof value === "bigint") return exact(value);
-    if (typeof value !== "number") return <UserText text={stringifyExact(value)} />;
-    if (ledger.application === "items" && name === "item") return <ItemLink ledger={ledger} item={value} />;
-    if (operation.kind.startsWith("harbor-") && name === "asset") return <Currency asset={value} />;
-    // A builder's "amount" may count anything.
-    const isMoney =
-      name === "amount" && (operation.kind.startsWith("harbor-") || builtIn.includes(ledger.application ?? ""));
-    return isMoney ? (
-      <Money asset={"asset" in parsed ? Number(parsed.asset) : ledger.currency} amount={value} />
-    ) : (
-      exact(value)
-    );
-  };
-  return (
-    <span class="arguments">
-      {Object.entries(parsed).map(([name, value]) => (
-        <span key={name}>
-          <span class="muted">{worded(name)}</span> {shown(name, value)}
-        </span>
-      ))}
-    </span>
-  );
+/** A list of events. */
+export function Events({ ledger, events }: { ledger: Ledger; events: Event[] }) {
+  return <Table rows={entriesOf(events, ledger.application)} columns={entryColumns(ledger)} empty="There are none." />;
 }

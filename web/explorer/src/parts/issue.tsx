@@ -22,7 +22,7 @@ export function IssuedCurrency({ ledger }: { ledger: Ledger }) {
     <Card title="Issued currency">
       <Facts
         of={{
-          Issuer: <AccountLink address={issue.issuer} />,
+          Issuer: <AccountLink address={issue.issuer} on={ledger.id} />,
           Paused: report.paused && <span class="warn">The issuer has stopped every movement.</span>,
           Supply: written(report.supply, issue),
           Cap: written(issue.cap, issue),
@@ -38,7 +38,7 @@ export function IssuedCurrency({ ledger }: { ledger: Ledger }) {
           Frozen: bans.frozen.length > 0 && (
             <span class="beside prose">
               {bans.frozen.slice(0, frozenShown).map((account) => (
-                <AccountLink key={account} address={account} />
+                <AccountLink key={account} address={account} on={ledger.id} />
               ))}
               {bans.frozen.length > frozenShown && "and more, which harbor asset frozen lists"}
             </span>

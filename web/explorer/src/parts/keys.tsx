@@ -8,12 +8,12 @@ import { AccountLink, Currency, LedgerLink, Moment, UserText } from "./links.js"
 import { Money } from "./money.js";
 
 /** Some keys, side by side. */
-export function KeyLinks({ keys }: { keys: string[] }) {
+export function KeyLinks({ keys, on }: { keys: string[]; on: number }) {
   return (
     <span class="beside prose">
       {keys.map((key) => (
         <Fragment key={key}>
-          <AccountLink address={key} />{" "}
+          <AccountLink address={key} on={on} />{" "}
         </Fragment>
       ))}
     </span>
@@ -69,7 +69,7 @@ export function Keys({ account }: { account: string }) {
         columns={[
           ["Ledger", ({ ledger }) => <LedgerLink ledger={ledger} />],
           ["May do", ({ power }) => <span class="prose">{power}</span>],
-          ["Keys", ({ keys }) => <KeyLinks keys={keys} />],
+          ["Keys", ({ keys, ledger }) => <KeyLinks keys={keys} on={ledger.id} />],
           ["Until", ({ until }) => until && <Moment at={Date.parse(until)} whole />],
         ]}
       />

@@ -42,11 +42,11 @@ export const TransactionLink = ({ ledger, id }: { ledger: Ledger; id: string }) 
   </a>
 );
 
-/** An address, the name of an account without a key, or nothing for nobody. */
-export function AccountLink({ address, whole }: { address: string; whole?: boolean }) {
+/** An address, the name of an account without a key, or nothing for nobody. It opens `on` a ledger, given by its id. */
+export function AccountLink({ address, on, whole }: { address: string; on: number; whole?: boolean }) {
   const name = keylessAccounts.get(address)?.name;
   return address ? (
-    <a class={name ? undefined : "code"} title={address} href={link("account", address)}>
+    <a class={name ? undefined : "code"} title={address} href={`${link("account", address)}?ledger=${on}`}>
       {name ?? (whole ? address : abridged(address))}
     </a>
   ) : null;

@@ -29,7 +29,8 @@ export function TransferCard({ transfer, reading }: { transfer: Transfer; readin
               ),
               To: (
                 <>
-                  <AccountLink address={transfer.to} /> on <LedgerById id={transfer.destination} />
+                  <AccountLink address={transfer.to} on={transfer.destination} /> on{" "}
+                  <LedgerById id={transfer.destination} />
                 </>
               ),
             }}

@@ -33,7 +33,7 @@ function Why({ wait }: { wait: Wait }) {
 /** Withdrawals, each with why it waits and until when. */
 export function Withdrawals({ withdrawals }: { withdrawals: Withdrawal[] }) {
   const owner: Column<Withdrawal>[] = withdrawals[0]?.account
-    ? [["Account", (w) => <AccountLink address={w.account ?? ""} />]]
+    ? [["Account", (w) => <AccountLink address={w.account ?? ""} on={0} />]]
     : [];
   return (
     <Table
