@@ -75,11 +75,11 @@ test("a trickle earns no time", { timeout }, async (t) => {
 test("an answer past the largest that a node may send is refused", { timeout }, async () => {
   let mebibytes = 0;
   const body = new ReadableStream({
-    pull: (stream) => (++mebibytes > 128 ? stream.close() : stream.enqueue(new Uint8Array(1 << 20))),
+    pull: (stream) => (++mebibytes > 224 ? stream.close() : stream.enqueue(new Uint8Array(1 << 20))),
   });
   const flooding = async () => new Response(body, { headers: { "Content-Type": "application/proto" } });
   await assert.rejects(connect("http://node.invalid", flooding).query({}), { code: Code.ResourceExhausted });
-  assert.ok(mebibytes < 128);
+  assert.ok(mebibytes < 224);
 });
 
 /** Moves a test's mocked clock on until a call ends. */

@@ -11,8 +11,8 @@ import { answer } from "./stubs.js";
 const giving = (response: Response) => connect("http://node.invalid", async () => response);
 const tooLarge = { code: Code.ResourceExhausted };
 
-/** Returns two million empty items of a field. */
-const emptyItems = (field: number) => Buffer.alloc(4 << 20, Uint8Array.of((field << 3) | 2, 0));
+/** Returns four million empty items of a field. */
+const emptyItems = (field: number) => Buffer.alloc(8 << 20, Uint8Array.of((field << 3) | 2, 0));
 
 test("a page, a stream's message and an error are bounded before they are decoded", async () => {
   await assert.rejects(

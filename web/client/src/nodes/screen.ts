@@ -6,7 +6,7 @@ import { Code, ConnectError } from "@connectrpc/connect";
 import { join } from "../module/interrupt.js";
 
 /** Is api.MaxResponseBytes in Go. */
-const mostMessageBytes = 96 << 20;
+const mostMessageBytes = 192 << 20;
 /** These answers grow only with the set of validators. Go has the same list and limit. */
 const smallMethods = new Set([
   "GetStatus",
@@ -21,8 +21,8 @@ const smallMethods = new Set([
 const mostSmallBytes = 512 << 10;
 /** An error, and the end of a stream, are JSON. */
 const mostErrorBytes = 64 << 10;
-/** A full block has 131,073 results. */
-const mostValues = 1 << 20;
+/** A full block has 393,217 results. */
+const mostValues = 3 << 20;
 
 /** Each message of a stream follows a byte of flags, and its length. */
 const prefixBytes = 5;
