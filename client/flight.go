@@ -13,16 +13,20 @@ type flight struct {
 	tx   *chain.Tx
 	done func(*Receipt, error)
 	// order is its place among the calls of Send, and entry the node that its caller chose.
-	order   uint64
-	entry   *lane
-	started time.Time
+	order    uint64
+	entry    *lane
+	started  time.Time
+	hasEnded bool
 
 	// lane is the node that it relies on. Without one it waits for a node, or behind its predecessor.
 	lane *lane
+	// seat is its index among that lane's flights.
+	seat int
 	// ticket changes when it leaves a lane, which voids its place in that lane's queue.
 	ticket uint32
 	// holds are the streams that carried it and have not refused or dropped it.
-	holds []hold
+	holds     []hold
+	firstHold [1]hold
 	// alarm is when its last node failed. Only a node that has spoken since is known not to have failed too.
 	alarm time.Time
 	// due is the end of its pause, or on a lane when it becomes late. tries lengthens both.
@@ -61,6 +65,18 @@ func (f *flight) passesOver(l *lane) bool { return !f.accepted && slices.Contain
 
 func (f *flight) forgetHold(l *lane) {
 	f.holds = slices.DeleteFunc(f.holds, func(h hold) bool { return h.lane == l })
+}
+
+// A cabin holds a lane's flights in no order. A map would cost each of them two more misses of the cache.
+type cabin []*flight
+
+func (c *cabin) add(f *flight) { f.seat, *c = len(*c), append(*c, f) }
+
+func (c *cabin) remove(f *flight) {
+	all := *c
+	last := all[len(all)-1]
+	all[f.seat], last.seat = last, f.seat
+	all[len(all)-1], *c = nil, all[:len(all)-1]
 }
 
 type flightSet map[*flight]struct{}

@@ -167,7 +167,7 @@ func (s *Sender) bench(lane *lane, fault error, alarm, now time.Time) {
 		lane.probeAt = now.Add(backOff(probeEvery, lane.probes))
 	}
 	lane.fault = fault
-	for f := range lane.flights {
+	for _, f := range slices.Clone(lane.flights) {
 		f.alarm = alarm
 		s.wait(f, now)
 	}

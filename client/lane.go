@@ -51,7 +51,7 @@ type lane struct {
 	window      window
 
 	// flights are those that rely on this node.
-	flights flightSet
+	flights cabin
 	// queued is the next request, and unanswered those that were sent, oldest first.
 	queued     request
 	unanswered []request

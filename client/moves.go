@@ -127,7 +127,7 @@ func (s *Sender) followMoves() {
 			lanes = append(lanes, rest[i])
 			rest = slices.Delete(rest, i, i+1)
 		} else {
-			lanes = append(lanes, &lane{node: n, flights: flightSet{}, wake: sleep.NewBell()})
+			lanes = append(lanes, &lane{node: n, wake: sleep.NewBell()})
 		}
 	}
 	s.roster, s.lanes = current, slices.Concat(lanes, slices.DeleteFunc(rest, (*lane).isIdle))

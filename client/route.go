@@ -59,7 +59,7 @@ func backOff(first time.Duration, tries int) time.Duration {
 func (s *Sender) ground(f *flight) {
 	delete(s.waiting, f)
 	if f.lane != nil {
-		delete(f.lane.flights, f)
+		f.lane.flights.remove(f)
 		f.lane = nil
 		f.ticket++
 	}
@@ -77,7 +77,8 @@ func (s *Sender) wait(f *flight, until time.Time) {
 func (s *Sender) board(head *flight, lane *lane, now time.Time) {
 	take := func(f *flight) {
 		s.ground(f)
-		f.lane, lane.flights[f] = lane, struct{}{}
+		f.lane = lane
+		lane.flights.add(f)
 		s.startClock(f, now)
 		if !f.isHeldBy(lane) {
 			s.enqueue(lane, f, now)
@@ -222,6 +223,7 @@ func (s *Sender) refused(f *flight, lane *lane, refusal *Refusal, now time.Time)
 	s.withdraw(f)
 	if refusal.Code == api.RefusedExpired {
 		f.lapsed = refusal
+		s.reviewBy(now, now)
 	}
 	mayPass := refusal.Code == api.RefusedPoolFull || refusal.Code == api.RefusedHalted
 	// The others may only be late, and take it.

@@ -70,6 +70,8 @@ type Sender struct {
 	chains
 	settling bool
 	lead     clockLead
+	// calmUntil is a time before which a review would find nothing to do. Under a load that is saved in time, that spares most.
+	calmUntil time.Time
 	// unconfirmed are the successes that await the ledger's fate.
 	unconfirmed []conclusion
 	// ended holds outcomes until mu is released, because a callback may call Send.
@@ -143,7 +145,9 @@ func (s *Sender) start(one Sending, now time.Time) error {
 	}
 	s.sent++
 	f := &flight{tx: one.Tx, done: one.Done, order: s.sent, entry: s.lanes[one.Entry%len(s.lanes)], started: now}
+	f.holds = f.firstHold[:0]
 	s.flights[one.Tx.ID] = f
+	s.reviewBy(one.Tx.ID.Expiry().Std(), now)
 	s.launch(f)
 	return nil
 }
@@ -169,11 +173,12 @@ func (s *Sender) unlock() {
 	}
 }
 
-func (s *Sender) isLive(f *flight) bool { return s.flights[f.tx.ID] == f }
+func (s *Sender) isLive(f *flight) bool { return !f.hasEnded }
 
 func (s *Sender) finish(f *flight, receipt *Receipt, err error) {
 	s.ground(f)
 	delete(s.flights, f.tx.ID)
+	f.hasEnded = true
 	s.unlink(f)
 	if receipt != nil && receipt.Succeeded() && !s.options.Unchecked {
 		s.confirm(conclusion{flight: f, receipt: receipt})
@@ -211,7 +216,7 @@ func (s *Sender) watch() {
 		if excused = !excused && heldUp; !excused {
 			s.judgeLanes(now)
 		}
-		if now.Sub(reviewed) >= max(reviewEvery, time.Duration(len(s.flights))*restPerFlight) {
+		if !now.Before(s.calmUntil) && now.Sub(reviewed) >= max(reviewEvery, time.Duration(len(s.flights))*restPerFlight) {
 			s.review(now)
 			reviewed = time.Now()
 		}
@@ -227,7 +232,10 @@ func (s *Sender) watch() {
 func (s *Sender) review(now time.Time) {
 	var overdue []chain.TxID
 	var late []*flight
+	// Nothing that is sent from now on, or given to another node, can be late any sooner.
+	s.calmUntil = now.Add(min(neglectedAfter, s.ledger.client.options.Patience))
 	for id, f := range s.flights {
+		s.reviewFor(f, id, now)
 		switch {
 		case !s.options.Persist && !f.accepted && now.Sub(f.started) > s.ledger.client.options.Patience && s.troubleOf(f) != nil:
 			s.giveUp(f)
@@ -246,6 +254,27 @@ func (s *Sender) review(now time.Time) {
 	} else if !s.settling {
 		s.settling = true
 		s.running.Go(func() { s.settle(overdue) })
+	}
+}
+
+// reviewBy ends the calm at a time, which may be of the wall clock.
+func (s *Sender) reviewBy(at, now time.Time) {
+	if at.Before(s.calmUntil) {
+		s.calmUntil = now.Add(at.Sub(now))
+	}
+}
+
+// reviewFor ends the calm when a review may first have to act on a flight.
+func (s *Sender) reviewFor(f *flight, id chain.TxID, now time.Time) {
+	s.reviewBy(id.Expiry().Std(), now)
+	if f.lapsed != nil {
+		s.reviewBy(now, now)
+	}
+	if f.lane != nil {
+		s.reviewBy(f.due, now)
+	}
+	if !s.options.Persist && !f.accepted {
+		s.reviewBy(f.started.Add(s.ledger.client.options.Patience), now)
 	}
 }
 

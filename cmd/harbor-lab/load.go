@@ -54,6 +54,7 @@ a stake change's block until every loaded consumer has a block signed with it.`,
 	flags.BoolVar(&f.Uniform, "uniform", false, "draw every account equally often, and not by Zipf's law")
 	flags.TextVar(&f.NewPayees, "new-payees", f.NewPayees, "the `percentage` of payments that open a new account")
 	flags.TextVar(&f.OnePayee, "one-payee", f.OnePayee, "the `percentage` of payments that go to one account")
+	flags.BoolVar(&f.SingleCalls, "single-calls", false, "send each transaction in a call of its own, and not over streams")
 	flags.DurationVar(&f.Duration, "duration", f.Duration, "how long to send for, at each rate")
 	flags.Float64SliceVar(&f.climb, "climb", nil, "send at these `rates` in turn, in place of --rate, until one breaks --bound")
 	flags.DurationVar(&f.Bound, "bound", f.Bound, "the p99 that every ledger must keep at each rate of --climb")

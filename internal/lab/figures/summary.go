@@ -81,6 +81,12 @@ func entry[T any, K cmp.Ordered](list *[]T, fresh T, key func(*T) K) *T {
 }
 
 func (l *Ledger) second(unix uint64) *Second {
+	// Nearly every wait is of one of the last seconds.
+	for i := len(l.Seconds) - 1; i >= max(len(l.Seconds)-3, 0); i-- {
+		if l.Seconds[i].Unix == unix {
+			return &l.Seconds[i]
+		}
+	}
 	return entry(&l.Seconds, Second{Unix: unix}, func(s *Second) uint64 { return s.Unix })
 }
 

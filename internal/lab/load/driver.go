@@ -59,7 +59,7 @@ func startDriver(r *Run, target Target, http *http.Client) *driver {
 		if i%(laneRate/each) == 0 {
 			d.senders = append(d.senders, d.newCarrier())
 		}
-		sender, signed := d.senders[len(d.senders)-1], make(chan *flight, 1+int(peak*signAhead.Seconds())/l.stride)
+		sender, signed := d.senders[len(d.senders)-1], make(chan []flight, min(1+int(peak*signAhead.Seconds())/l.stride, int(signAhead/longestRun)))
 		r.planning.Go(func() { d.sign(l, signed) })
 		r.planning.Go(func() { d.dispatch(sender, signed) })
 	}
@@ -78,17 +78,21 @@ type carrier interface {
 }
 
 func (d *driver) newCarrier() carrier {
+	if d.run.config.SingleCalls {
+		return newCallers(d)
+	}
 	return d.target.Ledger.NewSender(client.SenderOptions{Persist: !d.run.config.Impatient, Refused: d.countRefusal, Unchecked: true})
 }
 
 // send hands flights to the client, which are in the order of the plan.
-func (d *driver) send(sender carrier, due []*flight) {
+func (d *driver) send(sender carrier, due []flight) {
 	if len(due) == 0 {
 		return
 	}
 	d.inFlight.Add(int64(len(due)))
 	all := make([]client.Sending, len(due))
-	for i, f := range due {
+	for i := range due {
+		f := &due[i]
 		all[i] = client.Sending{Tx: f.tx, Entry: f.entry, Done: func(receipt *client.Receipt, err error) {
 			d.conclude(f, receipt, err)
 			d.inFlight.Add(-1)

@@ -58,7 +58,9 @@ type Config struct {
 	Lifetime, Drain time.Duration
 	// Impatient gives up on a transaction that two nodes refuse, where a user would try again.
 	Impatient bool
-	History   *history.Writer
+	// SingleCalls gives each transaction a call of its own, as phones do, in place of a stream to each node.
+	SingleCalls bool
+	History     *history.Writer
 }
 
 // DefaultConfig has all but the targets and the seed.

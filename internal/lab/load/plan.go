@@ -3,6 +3,7 @@ package load
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"time"
 
@@ -15,10 +16,10 @@ const (
 	laneRate = 40_000
 	// keyringRate takes its place where each signature costs its full price.
 	keyringRate = 5000
-	// signAhead is how much of the plan is signed before it is due.
+	// signAhead is how much of a fast plan is signed before it is due.
 	signAhead = 300 * time.Millisecond
-	// shortestSleep makes a fast plan go out in small bursts, and not with a timer for each transaction.
-	shortestSleep = 10 * time.Millisecond
+	// longestRun makes a fast plan go out in small bursts, and not with a timer for each transaction.
+	longestRun = 10 * time.Millisecond
 )
 
 // A flight is one planned transaction.
@@ -62,57 +63,62 @@ func (p popularity) draw(rng *rand.Rand) int {
 	return p.order[sort.SearchFloat64s(p.cumulative, rng.Float64()*p.cumulative[len(p.order)-1])]
 }
 
-// sign fills signed with a lane's transactions. It continues a story where one is waiting.
-func (d *driver) sign(l lane, signed chan<- *flight) {
+// sign fills signed with a lane's transactions, in runs that leave together. It continues a story where one is waiting.
+func (d *driver) sign(l lane, signed chan<- []flight) {
 	defer close(signed)
-	config, domain := &d.run.config, d.target.Ledger.Domain()
-	rng := rand.New(rand.NewPCG(config.Seed, uint64(domain.Ledger)<<32|uint64(l.first)))
+	config, ledger := &d.run.config, d.target.Ledger.Domain().Ledger
+	rng := rand.New(rand.NewPCG(config.Seed, uint64(ledger)<<32|uint64(l.first)))
 	choices, fresh := newDraw(rng, d.target.Accounts, config.Validators), mixOf(d.target.Terms.Application, config.Validators)
 	choices.Traffic = config.Traffic
+	var run []flight
 	for number := l.first; ; number += l.stride {
-		planned, next := config.Start.Add(config.plannedAt(number, d.target.Rate)), fresh
-		if !planned.Before(d.run.endTime()) {
+		planned := config.Start.Add(config.plannedAt(number, d.target.Rate))
+		isOver := !planned.Before(d.run.endTime())
+		if len(run) > 0 && (isOver || planned.Sub(run[0].planned) >= longestRun) {
+			select {
+			case signed <- run:
+			case <-d.run.ctx.Done():
+				return
+			}
+			run = make([]flight, 0, len(run)+1)
+		}
+		if isOver {
 			return
 		}
-		act, isTransfer := d.drawTransfer(choices)
-		if !isTransfer {
-			select {
-			case next = <-d.stories:
-			default:
-			}
-			act = next(choices)
-		}
+		act := d.nextAct(choices, fresh)
 		tx, err := d.signAs(act.sender, chain.TxBody{
-			Ledger: domain.Ledger, MaxFee: d.target.Terms.Fee, Operations: []chain.Operation{act.operation},
+			Ledger: ledger, MaxFee: d.target.Terms.Fee, Operations: []chain.Operation{act.operation},
 			Guard: chain.Guard{Expiry: chain.TimeOf(planned.Add(config.Lifetime)), Salt: rng.Uint32()},
 		})
 		if err != nil {
 			panic("load: a mix made a transaction that does not parse: " + err.Error())
 		}
-		select {
-		case signed <- &flight{tx, planned, d.entries.draw(rng), act.next, act.movesStake}:
-		case <-d.run.ctx.Done():
-			return
-		}
+		run = append(run, flight{tx, planned, d.entries.draw(rng), act.next, act.movesStake})
 	}
 }
 
-// dispatch sends each transaction at its planned time, or as soon after as it can.
-func (d *driver) dispatch(sender carrier, signed <-chan *flight) {
-	var due []*flight
-	for f := range signed {
-		for early := time.Until(f.planned); early > 0 && f.planned.Before(d.run.endTime()); early = time.Until(f.planned) {
-			d.send(sender, due)
-			if due = due[:0]; !sleep.For(d.run.ctx, min(max(early, shortestSleep), signAhead)) {
+func (d *driver) nextAct(choices *draw, fresh story) act {
+	if transfer, isDrawn := d.drawTransfer(choices); isDrawn {
+		return transfer
+	}
+	select {
+	case next := <-d.stories:
+		return next(choices)
+	default:
+		return fresh(choices)
+	}
+}
+
+// dispatch sends each run once all of it is due, or as soon after as it can.
+func (d *driver) dispatch(sender carrier, signed <-chan []flight) {
+	for run := range signed {
+		last := run[len(run)-1].planned
+		// Stop may bring the end forward meanwhile.
+		for time.Until(last) > 0 && run[0].planned.Before(d.run.endTime()) {
+			if !sleep.For(d.run.ctx, min(time.Until(last), signAhead)) {
 				return
 			}
 		}
-		if f.planned.Before(d.run.endTime()) {
-			due = append(due, f)
-		}
-		if len(signed) == 0 || len(due) > cap(signed) {
-			d.send(sender, due)
-			due = due[:0]
-		}
+		d.send(sender, slices.DeleteFunc(run, func(f flight) bool { return !f.planned.Before(d.run.endTime()) }))
 	}
 }
