@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -10,6 +11,9 @@ import (
 	"harbor/internal/lab/audit"
 	"harbor/internal/lab/history"
 )
+
+// auditGCPercent spares collections, at which each block in memory is gone through.
+const auditGCPercent = 200
 
 func (l lab) auditCommand() *cobra.Command {
 	var options audit.Options
@@ -19,6 +23,7 @@ func (l lab) auditCommand() *cobra.Command {
 		Short:   "Check the promises from the nodes' public API and a load's history",
 		Example: "  harbor-lab audit --history run.history",
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			debug.SetGCPercent(auditGCPercent)
 			if options.History, err = history.Load(histories...); err != nil {
 				return err
 			}

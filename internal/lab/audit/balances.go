@@ -2,7 +2,6 @@ package audit
 
 import (
 	"bytes"
-	"encoding/binary"
 	"iter"
 
 	"harbor/app"
@@ -10,34 +9,23 @@ import (
 	"harbor/internal/storage/state"
 )
 
-var balancePrefix = []byte(app.BankNamespace + "/")
-
 // balances are those of a state, with some changes on top. Only the changes take memory.
 type balances struct {
-	state   *state.Version
+	stored *balanceList
+	// view shows the rest of that state.
 	view    *app.View
 	changed map[chain.Address]uint64
 }
 
-func balancesIn(version *state.Version) balances {
-	return balances{version, app.NewUnmeteredView(version, app.Namespace, app.Moment{}), map[chain.Address]uint64{}}
+func balancesIn(version *state.Version, stored *balanceList) balances {
+	return balances{stored, app.NewUnmeteredView(version, app.Namespace, app.Moment{}), map[chain.Address]uint64{}}
 }
 
 func (b balances) of(account chain.Address) uint64 {
 	if balance, isChanged := b.changed[account]; isChanged {
 		return balance
 	}
-	return b.view.Balance(account)
-}
-
-// stored yields the state's balances in order, without the changes and without those of 0. A view would search for each.
-func (b balances) stored(yield func(chain.Address, uint64) bool) {
-	for key, value := range b.state.Entries {
-		account, isBalance := bytes.CutPrefix(key, balancePrefix)
-		if balance, _ := binary.Uvarint(value); isBalance && balance > 0 && !yield(chain.Address(account), balance) {
-			return
-		}
-	}
+	return b.stored.of(account)
 }
 
 // withoutBalances copies the rest of a state into memory.
@@ -64,28 +52,32 @@ func mayDiffer(a, b balances) iter.Seq[chain.Address] {
 				}
 			}
 		}
-		storedApart(a, b, yield)
+		storedApart(a.stored, b.stored, yield)
 	}
 }
 
-// storedApart goes through two states side by side, and yields the accounts whose stored balances differ.
-func storedApart(a, b balances, yield func(chain.Address) bool) {
-	next, stop := iter.Pull2(b.stored)
-	defer stop()
-	other, otherBalance, more := next()
-	for account, balance := range a.stored {
-		for ; more && bytes.Compare(other[:], account[:]) < 0; other, otherBalance, more = next() {
-			if !yield(other) {
+// storedApart goes through two lists side by side, and yields the accounts whose balances differ.
+func storedApart(a, b *balanceList, yield func(chain.Address) bool) {
+	next := 0
+	for account, balance := range a.all {
+		var otherBalance uint64
+		for ; next < b.len(); next++ {
+			other, held := b.at(next)
+			if order := bytes.Compare(other[:], account[:]); order == 0 {
+				otherBalance = held
+			} else if order > 0 {
+				break
+			} else if !yield(other) {
 				return
 			}
 		}
-		if more && other == account && otherBalance == balance {
-			other, otherBalance, more = next()
-		} else if !yield(account) {
+		if otherBalance != balance && !yield(account) {
 			return
 		}
 	}
-	for more && yield(other) {
-		other, _, more = next()
+	for ; next < b.len(); next++ {
+		if other, _ := b.at(next); !yield(other) {
+			return
+		}
 	}
 }

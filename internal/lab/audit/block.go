@@ -68,17 +68,17 @@ func decodeBlock(message *harborv1.EncodedBlock) (*block, error) {
 	}
 	b.attendance, b.deliveries = body.Attendance, body.Relayed()
 	b.moves = body.Moves()
-	b.txs, b.results = make([]*chain.Tx, len(body.Txs)), make([]chain.Result, len(message.Results))
+	b.results = make([]chain.Result, len(message.Results))
 	for i, encoded := range message.Results {
 		if err := codec.DecodeInto(encoded, &b.results[i]); err != nil {
 			return nil, fmt.Errorf("result %d: %w", i, err)
 		}
 	}
-	for i, raw := range body.Txs {
-		if b.txs[i], err = chain.ParseTx(b.Network, raw); err != nil {
-			return nil, fmt.Errorf("transaction %d: %w", i, err)
-		}
-		if b.txs[i].ID != b.results[i].Tx {
+	if b.txs, err = chain.ParseTxs(b.Network, body.Txs); err != nil {
+		return nil, err
+	}
+	for i, tx := range b.txs {
+		if tx.ID != b.results[i].Tx {
 			return nil, fmt.Errorf("result %d is not that of transaction %d", i, i)
 		}
 	}

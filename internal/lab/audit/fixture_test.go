@@ -39,7 +39,7 @@ type recorded struct {
 func stateOf(t require.TestingT, l *ledgertest.Ledger) *statement {
 	moment := l.Head().Moment()
 	moment.Height = l.Head().Height
-	s, err := readStatement(l.Machine().Pin(), moment)
+	s, err := readStatement(l.Machine().Pin(), listOf(t, l.Machine().Pin()), moment)
 	require.NoError(t, err)
 	return s
 }
@@ -59,7 +59,7 @@ func (r *recording) take(t require.TestingT) {
 	for _, l := range append(slices.Clone(r.net.Consumers), r.net.Provider) {
 		r.lineages[l.Genesis.Name] = new(ledgertest.Ask(r.net.Provider, provider.LineageQuery, provider.LedgerRequest{ID: l.ID()}))
 		first := *r.firsts[l.Genesis.Name]
-		first.balances, first.credits = balancesIn(first.balances.state), maps.Clone(first.credits)
+		first.balances.changed, first.credits = map[chain.Address]uint64{}, maps.Clone(first.credits)
 		one := &recorded{record: record{genesis: l.Genesis, first: &first, late: stateOf(t, l), history: new(history.Batch), sightings: map[uint64][]sighting{}}}
 		for _, source := range l.Blocks {
 			message := &harborv1.EncodedBlock{Block: api.CertifiedHeader(&source.CertifiedHeader), Body: source.Body.Encode()}

@@ -23,7 +23,7 @@ type funds struct {
 
 func newFunds(first, late *statement) *funds {
 	f := &funds{counter: counter{invariant: Supply}, balances: first.balances, credits: first.credits, late: late}
-	for _, balance := range first.balances.stored {
+	for _, balance := range first.balances.stored.all {
 		f.supply += balance
 	}
 	if issue := first.currency.Issue; issue != nil {

@@ -48,7 +48,11 @@ func (i *issuer) check(b *block) error {
 // follow takes the first of a result's remaining events.
 func (i *issuer) follow(events []chain.Event, signed *[]chain.Operation) error {
 	e := events[0]
-	number, _ := strconv.ParseUint(e.Subject, 10, 32)
+	var number uint64
+	// Most events have no subject, and an error for each would cost more than all the rest.
+	if e.Subject != "" {
+		number, _ = strconv.ParseUint(e.Subject, 10, 32)
+	}
 	ban, isInForce := app.Ban{Asset: chain.Asset(number), Account: e.To}, e.Kind == chain.DecreeFreeze || e.Kind == chain.DecreePause
 	switch e.Kind {
 	case chain.EventTransfer:

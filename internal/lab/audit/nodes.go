@@ -26,6 +26,8 @@ const (
 	// network is compared at every height, and a large one at each node's newest and some before it.
 	headerBudget = 4096
 	askAtOnce    = 32
+	// pagesAhead keeps the checkers busy, since a block takes longer to decode than to check.
+	pagesAhead = 2
 )
 
 // A witness is a node that answered.
@@ -123,68 +125,81 @@ func (w *witness) page(ctx context.Context, request *harborv1.GetBlocksRequest) 
 	return answer.GetBlocks(), err
 }
 
-// blocks streams the ledger from height 1 to last. The next page is fetched and decoded while the
-// one before is checked, and no more than that is held.
+// A page is some blocks that one node served. They and err may be read once isDecoded is closed.
+type page struct {
+	blocks    []*block
+	err       error
+	isDecoded chan struct{}
+}
+
+// blocks streams the ledger from height 1 to last. While one page is checked, a few more are fetched and decoded.
 func (s *survey) blocks(ctx context.Context, last uint64) iter.Seq2[*block, error] {
-	type page struct {
-		blocks []*block
-		err    error
-	}
 	return func(yield func(*block, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		pages := make(chan page)
-		go func() {
-			for from, turn := uint64(1), 0; from <= last; turn++ {
-				blocks, err := s.fetch(ctx, from, last, turn)
-				select {
-				case pages <- page{blocks, err}:
-				case <-ctx.Done():
-					return
-				}
-				from += uint64(len(blocks))
-			}
-		}()
-		for height := uint64(0); height < last; {
-			var next page
-			select {
-			case next = <-pages:
-			case <-ctx.Done():
-				next.err = ctx.Err()
-			}
-			if next.err != nil {
+		pages := make(chan *page, pagesAhead)
+		go s.fetchAll(ctx, last, pages)
+		for next := range pages {
+			if <-next.isDecoded; next.err != nil {
 				yield(nil, next.err)
 				return
 			}
 			for _, b := range next.blocks {
-				if height++; !yield(b, nil) {
+				if !yield(b, nil) {
 					return
 				}
 			}
 		}
+		if ctx.Err() != nil {
+			yield(nil, ctx.Err())
+		}
+	}
+}
+
+func (s *survey) fetchAll(ctx context.Context, last uint64, pages chan<- *page) {
+	defer close(pages)
+	for from, turn := uint64(1), 0; from <= last; turn++ {
+		first, next := from, &page{isDecoded: make(chan struct{})}
+		messages, url, err := s.fetch(ctx, first, last, turn)
+		go func() {
+			defer close(next.isDecoded)
+			if next.err = err; err == nil {
+				next.blocks, next.err = s.decode(messages, first, url)
+			}
+		}()
+		select {
+		case pages <- next:
+		case <-ctx.Done():
+			return
+		}
+		if err != nil {
+			return
+		}
+		from += uint64(len(messages))
 	}
 }
 
 // fetch gets a page of whole blocks. Nodes take turns, so that the stored bodies of many are read.
-func (s *survey) fetch(ctx context.Context, from, last uint64, turn int) ([]*block, error) {
-	var err error
+func (s *survey) fetch(ctx context.Context, from, last uint64, turn int) (messages []*harborv1.EncodedBlock, url string, err error) {
 	for i := range s.witnesses {
 		w := &s.witnesses[(turn+i)%len(s.witnesses)]
 		if w.height < min(from, s.height()) {
 			continue
 		}
-		var page []*harborv1.EncodedBlock
 		request := &harborv1.GetBlocksRequest{FromHeight: from, Count: uint32(min(last-from+1, api.MaxPageBlocks)), WithBody: true, WithResults: true}
-		if page, err = w.page(ctx, request); err != nil {
-			continue
+		if messages, err = w.page(ctx, request); err == nil {
+			return messages, w.url, nil
 		}
-		blocks := make([]*block, len(page))
-		for j, message := range page {
-			if blocks[j], err = decodeBlock(message); err != nil {
-				return nil, &Violation{OneBlock, s.name, from + uint64(j), fmt.Sprintf("at the node at %s, %v", w.url, err)}
-			}
-		}
-		return blocks, nil
 	}
-	return nil, fmt.Errorf("no node served it (%w); the audit needs one that keeps every block", err)
+	return nil, "", fmt.Errorf("no node served it (%w); the audit needs one that keeps every block", err)
+}
+
+func (s *survey) decode(messages []*harborv1.EncodedBlock, from uint64, url string) (blocks []*block, err error) {
+	blocks = make([]*block, len(messages))
+	for i, message := range messages {
+		if blocks[i], err = decodeBlock(message); err != nil {
+			return nil, &Violation{OneBlock, s.name, from + uint64(i), fmt.Sprintf("at the node at %s, %v", url, err)}
+		}
+	}
+	return blocks, nil
 }

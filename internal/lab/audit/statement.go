@@ -27,10 +27,10 @@ type statement struct {
 	delegators map[string][]provider.Delegator
 }
 
-// readStatement lists a state, which it keeps for its balances. The provider's queries serve only to decode it.
-func readStatement(version *state.Version, at app.Moment) (*statement, error) {
+// readStatement lists a state, which it keeps. The provider's queries serve only to decode it.
+func readStatement(version *state.Version, listed *balanceList, at app.Moment) (*statement, error) {
 	view := app.NewUnmeteredView(version, app.Namespace, at)
-	s := &statement{height: at.Height, root: version.Root(), supply: view.Supply(), balances: balancesIn(version)}
+	s := &statement{height: at.Height, root: version.Root(), supply: view.Supply(), balances: balancesIn(version, listed)}
 	s.assets, s.credits = assetmodel.Read(view), maps.Collect(view.FeeCredits())
 	// That query never fails.
 	s.currency, _ = app.OwnCurrency.Answer(view, struct{}{})
@@ -70,10 +70,14 @@ func (s *statement) listDelegators(version *state.Version, at app.Moment) error 
 
 // loadStatement lists the state in a snapshot file.
 func loadStatement(path string, at app.Moment) (*statement, error) {
-	tree, err := largestate.Scratch(largestate.EntriesIn(path))
+	var tree *state.Tree
+	listed, err := listBalances(largestate.EntriesIn(path), func(entries largestate.Source) (err error) {
+		tree, err = largestate.Scratch(entries)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
 	// The garbage collector closes any files, once the audit of this ledger is over.
-	return readStatement(tree.Pin(), at)
+	return readStatement(tree.Pin(), listed, at)
 }

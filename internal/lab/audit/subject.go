@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/app"
@@ -115,16 +117,24 @@ func (a *auditor) open(ctx context.Context, s *subject) (r *record, err error) {
 			return nil, fmt.Errorf("the audit needs the first state of %s: %w", s.Name(), err)
 		}
 	}
-	if r.first, err = loadStatement(path, app.Moment{Domain: s.Domain()}); err != nil {
+	var loading errgroup.Group
+	loading.Go(func() (err error) {
+		r.first, err = loadStatement(path, app.Moment{Domain: s.Domain()})
+		return err
+	})
+	if late := s.lateHeader; late != nil {
+		loading.Go(func() (err error) {
+			r.late, err = loadStatement(s.latePath, app.Moment{Domain: s.Domain(), Height: late.Header.Height, Time: late.Header.Time})
+			return err
+		})
+	}
+	if err := loading.Wait(); err != nil {
 		return nil, err
 	}
 	if r.first.root != r.genesis.FirstState {
 		return nil, fmt.Errorf("%s is not the first state of %s; delete it", path, s.Name())
 	}
-	if late := s.lateHeader; late != nil {
-		r.late, err = loadStatement(s.latePath, app.Moment{Domain: s.Domain(), Height: late.Header.Height, Time: late.Header.Time})
-	}
-	return r, err
+	return r, nil
 }
 
 // checkHeard fails if a ledger went unchecked. Nobody has to run one that has had its notice.
