@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"harbor/codec"
@@ -159,6 +160,24 @@ func ParseTxs(network Hash, raw [][]byte) (txs []*Tx, err error) {
 		}
 	}
 	return txs, nil
+}
+
+// ParseEach is ParseTx for transactions that come together and may end apart. It hashes them together, and each keeps a copy of its bytes.
+// It fills txs and errs, which are as long as raw.
+func ParseEach(network Hash, raw [][]byte, txs []*Tx, errs []error) {
+	batch, prefix := hashBatches.Get().(*hashBatch), txPrefix(network)
+	defer hashBatches.Put(batch)
+	unnamed := make([]*Tx, 0, hashBatchSize)
+	for i := range raw {
+		txs[i], errs[i] = new(txSpace).decode(slices.Clone(raw[i]))
+		if errs[i] == nil {
+			unnamed = append(unnamed, txs[i])
+		}
+		if len(unnamed) == hashBatchSize || i+1 == len(raw) {
+			nameAll(batch, prefix, unnamed)
+			unnamed = unnamed[:0]
+		}
+	}
 }
 
 var hashBatches = sync.Pool{New: func() any { return new(hashBatch) }}

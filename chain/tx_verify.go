@@ -29,6 +29,22 @@ func VerifyTxsSkipping(txs []*Tx, resume func(bad int) int) (bad []int) {
 	return forgeries(*all, anyKeys, resume)
 }
 
+// AreSurelySigned is true only if VerifyTxs would find nothing. It looks for no culprit, so a forgery costs it no more than
+// a good signature. Its false is no verdict, which only VerifyTxs gives.
+func AreSurelySigned(txs []*Tx) bool {
+	batch, _ := batchOf(txs)
+	holds := anyKeys.inLibrary
+	if VectorSignaturesOff() == nil {
+		holds = anyKeys.inLanes
+	}
+	for some := range slices.Chunk(batch, batchSize) {
+		if !holds(some) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(txs, func(tx *Tx) bool { return tx.Seals != nil && !tx.holdsBesideBatch() })
+}
+
 var signatureLists = sync.Pool{New: func() any { return new([]Signed) }}
 
 // verifySealed checks all signatures of Ed25519 in batches, and the others as it passes their transactions.
@@ -58,6 +74,7 @@ func verifySealed(txs []*Tx, resume func(bad int) int) (bad []int) {
 
 // batchOf returns every signature of Ed25519, with the index of its transaction.
 func batchOf(txs []*Tx) (batch []Signed, owners []int) {
+	batch, owners = make([]Signed, 0, len(txs)), make([]int, 0, len(txs))
 	for i, tx := range txs {
 		if tx.Seals == nil {
 			batch, owners = append(batch, tx.Signed()), append(owners, i)

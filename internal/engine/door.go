@@ -2,6 +2,8 @@ package engine
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +33,8 @@ type Door struct {
 		StaysCaughtUp(time.Duration) bool
 		NetworkHeight() uint64
 	}
+	// stage lets one batch at a time be rehearsed, since a second would have to start a process of its own.
+	stage sync.Mutex
 	// hasEnded is Config.EndedBy.
 	hasEnded func(height uint64) bool
 }
@@ -86,22 +90,50 @@ type Batch struct {
 	Settle     func(saved bool)
 	origin     mempool.Origin
 	candidates []verify.Candidate
+	isVerified bool
 }
 
-// Check does all the costly work on transactions, signatures included. Engine.Admit does the rest.
+// Screen does the work on transactions that comes before their signatures. Verify checks those, and Engine.Admit does the rest.
 // backlog is the client's word that these have waited long, and may give way to fresh ones.
+func (d *Door) Screen(raw [][]byte, backlog bool) *Batch {
+	return d.screen(raw, backlog, mempool.NotAdopted)
+}
+
+// Cost is the work that is left for Verify, in signatures of Ed25519.
+func (b *Batch) Cost() int { return verify.CostOf(b.candidates) }
+
+// Verify checks the signatures of batches together.
+func (d *Door) Verify(batches ...*Batch) {
+	lists := make([][]verify.Candidate, len(batches))
+	for i, b := range batches {
+		lists[i], b.isVerified = b.candidates, true
+	}
+	d.verifier.Each(lists...)
+}
+
+// Check is Screen and Verify.
 func (d *Door) Check(raw [][]byte, backlog bool) *Batch {
-	return d.check(raw, backlog, mempool.NotAdopted)
+	b := d.Screen(raw, backlog)
+	d.Verify(b)
+	return b
 }
 
 // Recheck is Check for what has been accepted already, and so is not refused for the wait before it.
-func (d *Door) Recheck(raw [][]byte) *Batch { return d.check(raw, false, mempool.AdoptedFromMember) }
+func (d *Door) Recheck(raw [][]byte) *Batch {
+	b := d.screen(raw, false, mempool.AdoptedFromMember)
+	d.Verify(b)
+	return b
+}
 
-func (d *Door) check(raw [][]byte, backlog bool, origin mempool.Origin) *Batch {
+func (d *Door) screen(raw [][]byte, backlog bool, origin mempool.Origin) *Batch {
 	sieve := d.openSieve()
 	sieve.Origin, sieve.IsFirst = origin, origin == mempool.NotAdopted
 	gate := sieve.Gate
 	defer gate.Close()
+	if gate.NeedsRehearsal() {
+		d.stage.Lock()
+		defer d.stage.Unlock()
+	}
 	b := &Batch{Admissions: make([]Admission, len(raw)), origin: origin, candidates: d.verifier.Screen(raw, sieve, d.clients, intake.SenderOf, backlog)}
 	if closed := d.closed(gate.Head); closed != nil {
 		for i := range b.candidates {
@@ -112,8 +144,23 @@ func (d *Door) check(raw [][]byte, backlog bool, origin mempool.Origin) *Batch {
 			}
 		}
 	}
-	d.verifier.Each(b.candidates)
 	return b
+}
+
+// Admit pools the transactions of verified batches that still stand, and sends them on toward a leader.
+func (e *Engine) Admit(batches ...*Batch) {
+	anyIsAccepted, untilRoom := false, e.untilRoom()
+	for _, b := range batches {
+		if !b.isVerified {
+			panic("a batch came to the pool with its signatures unchecked")
+		}
+		e.intake.Admit(b.candidates, b.origin, b.Settle)
+		b.answer(untilRoom)
+		anyIsAccepted = anyIsAccepted || slices.ContainsFunc(b.Admissions, func(a Admission) bool { return a.Err == nil })
+	}
+	if anyIsAccepted {
+		e.advance()
+	}
 }
 
 // answer completes the Admissions. untilRoom is how long it is until the node expects to have room.

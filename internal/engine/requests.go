@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
 	"harbor/chain"
@@ -12,15 +11,6 @@ import (
 )
 
 // This file is what the rest of the node asks of the engine's parts.
-
-// Admit pools the transactions of a batch that still stand, and sends them on toward a leader.
-func (e *Engine) Admit(b *Batch) {
-	e.intake.Admit(b.candidates, b.origin, b.Settle)
-	b.answer(e.untilRoom())
-	if slices.ContainsFunc(b.Admissions, func(a Admission) bool { return a.Err == nil }) {
-		e.advance()
-	}
-}
 
 // Recall takes the transactions that the node accepted before its start. It comes before Start.
 func (e *Engine) Recall(raw [][]byte) { e.intake.Recall(raw) }

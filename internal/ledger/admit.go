@@ -166,6 +166,9 @@ func (g *Gate) fundsOf(sender chain.Address) uint64 {
 // Saved is Machine.Saved, which may know of later blocks than Head.
 func (g *Gate) Saved(id chain.TxID) bool { return g.machine.Saved(id) }
 
+// FindSaved is Saved for a few dozen transactions.
+func (g *Gate) FindSaved(txs []*chain.Tx, saved []bool) { g.machine.FindSaved(txs, saved) }
+
 // Close releases the state.
 func (g *Gate) Close() { g.version.Release() }
 

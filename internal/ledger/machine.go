@@ -169,6 +169,13 @@ func (m *Machine) Saved(id chain.TxID) bool {
 	return saved
 }
 
+// FindSaved is Saved for a few dozen transactions, whose searches wait for memory together.
+func (m *Machine) FindSaved(txs []*chain.Tx, saved []bool) {
+	m.committing.RLock()
+	defer m.committing.RUnlock()
+	m.recent.findSaved(txs, saved)
+}
+
 // Supported returns ErrUnsupportedVersion if this program cannot run the next block.
 func (m *Machine) Supported() error {
 	if terms, have := m.head.Terms, m.rules.Application.Version; terms.Version > have && m.head.loaded == nil {

@@ -42,6 +42,35 @@ func (r *recentTxs) outcomeSince(id *chain.TxID, since chain.Time) (succeeded, s
 	return false, false
 }
 
+// findSaved first reads, for all, the slot and then the entry that a search will most likely end at. The result means nothing.
+//
+//go:noinline
+func (r *recentTxs) findSaved(txs []*chain.Tx, saved []bool) (sum uint64) {
+	groups, slots := make([]*savedTxs, 0, 64), make([]uint64, 0, 64)
+	for i, tx := range txs {
+		if i > 0 && groupOf(&tx.ID) == groupOf(&txs[i-1].ID) {
+			groups = append(groups, groups[i-1])
+		} else {
+			groups = append(groups, r.groups[groupOf(&tx.ID)])
+		}
+	}
+	for i, tx := range txs {
+		slots = append(slots, groups[i].prefetch(&tx.ID))
+	}
+	for i, slot := range slots {
+		if slot != 0 {
+			sum += uint64(groups[i].txs[uint32(slot)-1].ID[0])
+		}
+	}
+	for i, tx := range txs {
+		saved[i] = false
+		if slots[i] != 0 {
+			_, saved[i] = groups[i].outcomeOf(&tx.ID, r.since)
+		}
+	}
+	return sum
+}
+
 // spare returns an empty table.
 func (r *recentTxs) spare() *savedTxs {
 	last := len(r.emptied) - 1

@@ -77,9 +77,9 @@ type Node struct {
 	lodgers    atomic.Pointer[map[chain.LedgerID]Lodger]
 	// claimedBefore is the keptEnding.Claimed with which the node started.
 	claimedBefore atomic.Uint64
-	// verifying admits one batch of signatures at a time, and delivering one packet or piece of evidence,
-	// so that a flood leaves consensus its share.
-	verifying, delivering sync.Mutex
+	entrance      entrance
+	// delivering admits one packet or piece of evidence at a time, so that a flood leaves consensus its share.
+	delivering sync.Mutex
 
 	done     chan struct{}
 	stopOnce sync.Once

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"harbor/chain"
@@ -73,26 +72,6 @@ func (s service) CaughtUp() bool {
 }
 
 func (s service) Changed() <-chan struct{} { return s.caughtUp.next() }
-
-func (s service) Submit(raw [][]byte, backlog bool, settle func(saved bool)) []engine.Admission {
-	// Also on a retired ledger: to refuse a transaction as halted, the node must be sure that no block holds it.
-	if !s.hasEndedBy(s.newest.Load().Height) {
-		s.awaitPeers(standing.Glance)
-	}
-	s.verifying.Lock()
-	var batch *engine.Batch
-	unread := state.Caught(func() { batch = s.engine.Check(raw, backlog) })
-	s.verifying.Unlock()
-	if unread != nil {
-		stopping := &engine.Refusal{Code: engine.RefusedCatchingUp, Detail: "this node cannot read its state from its disk; try another"}
-		return slices.Repeat([]engine.Admission{{Err: stopping}}, len(raw))
-	}
-	batch.Settle = settle
-	s.with(func(e *engine.Engine) { e.Admit(batch) })
-	s.noteAccepted(batch.Admissions)
-	s.metrics.admitted(batch.Admissions)
-	return batch.Admissions
-}
 
 func (s service) Pending(id chain.TxID) bool { return s.engine.Pending(id) }
 

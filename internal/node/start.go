@@ -119,6 +119,7 @@ func (n *Node) startEngine() (err error) {
 	n.Block(n.config.Blocked)
 	n.engine, network.Mesh = opened, n.mesh
 	n.newest.Store(opened.Head())
+	n.openEntrance()
 	n.recallAccepted()
 	n.engine.Start()
 	return nil

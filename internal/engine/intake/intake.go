@@ -26,10 +26,12 @@ import (
 )
 
 const (
-	clientsBytes = 16 << 20
-	// Every member has an equal share of the offers, however full they are.
-	offersBytes = 32 << 20
-	offersFloor = offersBytes / chain.MaxValidators
+	// A pool counts a payment at nearly twice its size, so one entry node can fill the largest block. Far less is
+	// allowed while blocks take less.
+	clientsBytes = 2 * chain.MaxBlockTxBytes
+	offersBytes  = 3 * chain.MaxBlockTxBytes
+	// Every member has this much of the offers, however full they are.
+	offersFloor = 32 << 20 / chain.MaxValidators
 	// offerHeights is how long an offer is kept. Whoever made it sends it elsewhere once its block has passed.
 	offerHeights = 4
 )
@@ -78,7 +80,9 @@ type Pools struct {
 func New(config Config) *Pools {
 	in := &Pools{Config: config, Clients: mempool.New(clientsBytes, 0), Offers: mempool.New(offersBytes, offersFloor)}
 	in.Verifier = &verify.Verifier{Domain: in.Domain, Pools: []*mempool.Pool{in.Clients, in.Offers}, Work: in.Work}
-	in.Checker = &verify.Intake{Verifier: in.Verifier, Background: in.Background, OpenSieve: in.OpenSieve, Uptime: in.Uptime, OnChecked: in.onChecked}
+	in.Checker = &verify.Intake{
+		Verifier: in.Verifier, Background: in.Background, OpenSieve: in.OpenSieve, Uptime: in.Uptime, OnChecked: in.onChecked, HasCores: in.Window.HasSecondCore,
+	}
 	in.forwarder = forward.New(forward.Config{Peers: in.Peers, Rider: in.Rider, Pace: in.Pace, Pool: in.Clients, Deliveries: in.Deliveries, Work: in.Work})
 	in.bank = forward.Bank{Pace: in.Pace}
 	return in
@@ -102,7 +106,7 @@ func ownedBy(h *height.Height, seat int) func(*chain.Tx) mempool.Owner {
 }
 
 func (in *Pools) final() mempool.Ledger {
-	return mempool.Ledger{Time: in.head.Time, Saved: in.machine.Saved, FeeOf: in.head.FeeOf}
+	return mempool.Ledger{Time: in.head.Time, Saved: in.machine.Saved, FindSaved: in.machine.FindSaved, FeeOf: in.head.FeeOf}
 }
 
 // Admit pools those of a client's checked transactions that still stand, and notes on the others why not. settle,
@@ -114,15 +118,19 @@ func (in *Pools) Admit(candidates []verify.Candidate, origin mempool.Origin, set
 // add pools the candidates that stand, each as an entry like a model, and returns how many were worth their check.
 // Another signature on a pooled transaction is not. Nor is a client's that is parked, for which nobody is charged later.
 func (in *Pools) add(pool *mempool.Pool, candidates []verify.Candidate, owner func(*chain.Tx) mempool.Owner, model mempool.Entry) (useful int) {
-	final, now := in.final(), in.Uptime()
+	model.Arrived, model.Height = in.Uptime(), in.head.NextTurn()
+	entries, standing := make([]*mempool.Entry, 0, len(candidates)), make([]*verify.Candidate, 0, len(candidates))
 	for i := range candidates {
 		if c := &candidates[i]; c.Stands() {
 			entry := new(model)
-			entry.Tx, entry.Owner, entry.Arrived, entry.Height = c.Tx, owner(c.Tx), now, in.head.NextTurn()
-			entry.Unfunded, entry.Backlog, entry.Pledge = c.Unfunded, c.Backlog, c.Pledge
-			if c.Err = pool.Add(entry, final); entry.IsReady() || entry.IsParked() && pool == in.Offers {
-				useful++
-			}
+			entry.Tx, entry.Owner, entry.Unfunded, entry.Backlog, entry.Pledge = c.Tx, owner(c.Tx), c.Unfunded, c.Backlog, c.Pledge
+			entries, standing = append(entries, entry), append(standing, c)
+		}
+	}
+	pool.AddAll(entries, in.final(), func(i int, refusal error) { standing[i].Err = refusal })
+	for _, entry := range entries {
+		if entry.IsReady() || entry.IsParked() && pool == in.Offers {
+			useful++
 		}
 	}
 	return useful

@@ -12,7 +12,7 @@ func (p *Pool) judge(e *Entry, final Ledger) (isReady bool, err error) {
 	if e.After == nil || final.Saved(*e.After) {
 		return true, nil
 	}
-	if before := p.byID[*e.After]; before != nil {
+	if before := p.byID.get(e.After); before != nil {
 		return before.place != 0 && !e.Unfunded, nil
 	}
 	if e.After.Expiry() <= final.Time || p.orphans[*e.After] {
@@ -34,7 +34,8 @@ func (p *Pool) park(e *Entry) error {
 		}
 		parked.entries[0], parked.entries = nil, parked.entries[1:]
 	}
-	p.byID[e.ID], p.waiting[*e.After] = e, append(p.waiting[*e.After], e)
+	p.byID.add(e)
+	p.waiting[*e.After] = append(p.waiting[*e.After], e)
 	parked.entries, e.parked = append(parked.entries, e), true
 	parked.count(e, +1)
 	return nil
@@ -80,13 +81,12 @@ func (p *Pool) release(first *Entry) {
 
 func (p *Pool) place(e *Entry) {
 	p.places++
-	e.place, e.lane = p.places, e.Owner
+	p.ready.add(e)
+	e.place, e.lane = p.places, e.share
 	if before := p.predecessorOf(e); before != nil {
 		e.lane = before.lane
 	}
 	p.grade(e)
-	p.ready.entries = append(p.ready.entries, e)
-	p.ready.count(e, +1)
 	p.byClass.count(e, +1)
 }
 
@@ -94,7 +94,7 @@ func (p *Pool) predecessorOf(e *Entry) *Entry {
 	if e.After == nil {
 		return nil
 	}
-	return p.byID[*e.After]
+	return p.byID.get(e.After)
 }
 
 // orphans are transactions that can never be saved, though they have not expired. Remembering them

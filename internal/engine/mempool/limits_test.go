@@ -50,7 +50,7 @@ func TestABurstFromManySendersLeavesANewcomerRoom(t *testing.T) {
 	b.Allow(Limits{Bytes: 12 * part * size, Modest: part * minWeight})
 	require.ErrorIs(t, b.add(b.entry(0, nil)), ErrNoRoom)
 	require.Positive(t, b.flood(senders, nil))
-	require.Less(t, b.ready.byOwner[Owner{senders}], part*minWeight, "its later ones would wait for too many turns")
+	require.Less(t, b.ready.byOwner[Owner{senders}].held(), part*minWeight, "its later ones would wait for too many turns")
 }
 
 func TestWhatAMemberHasAcceptedFindsRoomInAFullPool(t *testing.T) {

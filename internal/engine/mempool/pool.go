@@ -3,9 +3,7 @@
 package mempool
 
 import (
-	"bytes"
 	"errors"
-	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -56,8 +54,8 @@ type Entry struct {
 
 	// place is its number in the order of ready entries, and 0 while it is parked.
 	place uint64
-	// lane is whose turn it takes. A whole chain takes its first owner's, which keeps it in order.
-	lane Owner
+	// share is its owner's, and lane is whose turn it takes. A whole chain takes its first owner's, which keeps it in order.
+	share, lane *share
 	// deadline is the latest expiry of it and its ready predecessors, and isUrgent means that this is near.
 	deadline chain.Time
 	isUrgent bool
@@ -65,6 +63,8 @@ type Entry struct {
 	parked, gone, saved bool
 	// wasted means that the leash has counted it.
 	wasted bool
+	// size is that of Raw, which is a miss of the cache away.
+	size int32
 }
 
 // Gone reports whether the entry has left its pool.
@@ -81,7 +81,7 @@ const minWeight = 256
 
 func weight(tx *chain.Tx) int { return max(len(tx.Raw), minWeight) }
 
-// A Pool is a table of transactions by id. One goroutine changes it, and any may call Has, Holds, Find and All, or use a Tab.
+// A Pool is a table of transactions by id. One goroutine changes it, and any may call Has, FindHeld, Find and All, or use a Tab.
 //
 // An entry is ready once the transaction that it names as After is saved or is ready itself, and ready
 // entries are kept in an order in which a block can run them. An owner may hold no more than is still
@@ -90,9 +90,10 @@ func weight(tx *chain.Tx) int { return max(len(tx.Raw), minWeight) }
 // Until then an entry is parked, and goes nowhere. What it waits for may never come, so it may never
 // pay a fee. Parked entries therefore have a small room of their own, which the oldest must leave.
 type Pool struct {
-	mutex         sync.RWMutex
-	byID          map[chain.TxID]*Entry
-	ready, parked room
+	mutex  sync.RWMutex
+	byID   table
+	ready  readyRoom
+	parked parkingRoom
 	// floor is what an owner may hold however full the pool is.
 	floor int
 	// limits bound the ready transactions, whose bytes are in byClass.
@@ -111,34 +112,24 @@ type Pool struct {
 	failedIn map[chain.Address]uint64
 
 	recalled recalled
+	window   window
 }
 
-// A room is a list of entries with the bytes that each owner has in it.
-type room struct {
-	entries        []*Entry
-	capacity, used int
-	byOwner        map[Owner]int
-}
-
-func (r *room) count(e *Entry, sign int) {
-	r.used += sign * weight(e.Tx)
-	if r.byOwner[e.Owner] += sign * weight(e.Tx); r.byOwner[e.Owner] == 0 {
-		delete(r.byOwner, e.Owner)
-	}
-}
+// mostParkedBytes does not grow with the pool, since anyone can fill it for nothing.
+const mostParkedBytes = 8 << 20
 
 // New makes a pool for so many bytes of ready transactions, each of which counts as 256 at least. A
 // floor above 0 is only for owners that are few and answer for their waste, and so need no leash.
 func New(capacity, floor int) *Pool {
 	return &Pool{
-		byID: map[chain.TxID]*Entry{}, waiting: map[chain.TxID][]*Entry{}, pledges: pledges{}, floor: floor, limits: Limits{Bytes: capacity, Backlog: capacity},
-		ready:  room{capacity: capacity, byOwner: map[Owner]int{}},
-		parked: room{capacity: capacity / 4, byOwner: map[Owner]int{}}, failedIn: map[chain.Address]uint64{},
+		waiting: map[chain.TxID][]*Entry{}, pledges: pledges{}, floor: floor, limits: Limits{Bytes: capacity, Backlog: capacity},
+		ready:  readyRoom{capacity: capacity, byOwner: map[Owner]*share{}},
+		parked: parkingRoom{capacity: min(capacity/4, mostParkedBytes), byOwner: map[Owner]int{}}, failedIn: map[chain.Address]uint64{},
 	}
 }
 
 // Len returns the number of transactions.
-func (p *Pool) Len() int { return len(p.byID) }
+func (p *Pool) Len() int { return p.byID.live }
 
 // Bytes returns how much of the pool is used.
 func (p *Pool) Bytes() int { return p.ready.used + p.parked.used }
@@ -158,16 +149,7 @@ func (p *Pool) FreshBefore(at time.Duration) (bytes int) {
 
 // PartOf returns an owner's fraction of the ready transactions.
 func (p *Pool) PartOf(owner Owner) float64 {
-	return float64(p.ready.byOwner[owner]) / float64(max(p.ready.used, 1))
-}
-
-// Has reports whether a transaction is in the pool.
-func (p *Pool) Has(id chain.TxID) bool { return p.Find(id) != nil }
-
-// Holds is Has down to the signature, which an id does not cover.
-func (p *Pool) Holds(tx *chain.Tx) bool {
-	held := p.Find(tx.ID)
-	return held != nil && bytes.Equal(held.Raw, tx.Raw)
+	return float64(p.ready.byOwner[owner].held()) / float64(max(p.ready.used, 1))
 }
 
 // Allow sets what the pool takes from now on, within its capacity.
@@ -183,7 +165,7 @@ const ownersShare = 8
 
 // refusal says why the pool would not take a ready entry that came behind so many other bytes, or is nil.
 func (p *Pool) refusal(e *Entry, behind int) error {
-	queue := p.queueFor(p.ready.byOwner[e.Owner])
+	queue := p.queueFor(p.heldBy(e))
 	switch {
 	case !p.fits(e, behind):
 		return ErrNoRoom
@@ -209,7 +191,7 @@ func (p *Pool) left(origin Origin, backlog bool, held int) int {
 }
 
 func (p *Pool) fits(e *Entry, behind int) bool {
-	held := p.ready.byOwner[e.Owner]
+	held := p.heldBy(e)
 	left := p.left(e.Origin, e.Backlog, held) - behind
 	return held < ownersShare*left && p.leash.lets(e.Owner, held) && held+weight(e.Tx) <= p.ready.capacity-p.ready.used || held+weight(e.Tx) <= p.floor
 }
@@ -235,17 +217,59 @@ type Ledger struct {
 	// Time is that of the newest.
 	Time  chain.Time
 	Saved func(chain.TxID) bool
-	FeeOf FeeOf
+	// FindSaved, unless nil, is Saved for up to AtOnce, at a fraction of the cost.
+	FindSaved func(txs []*chain.Tx, saved []bool)
+	FeeOf     FeeOf
 }
 
-// Add puts an entry in the pool, unless its transaction is there or is saved.
-func (p *Pool) Add(e *Entry, final Ledger) error {
+// AtOnce is how many transactions are looked up together: enough to keep memory busy, and few enough that what they read stays in the cache.
+const AtOnce = 64
+
+// A window is the transactions of up to AtOnce entries, and which of them are saved.
+type window struct {
+	txs   [AtOnce]*chain.Tx
+	saved [AtOnce]bool
+}
+
+func (w *window) fill(entries []*Entry, final Ledger) []*chain.Tx {
+	txs := w.txs[:len(entries)]
+	for i, e := range entries {
+		txs[i] = e.Tx
+		w.saved[i] = final.FindSaved == nil && final.Saved(e.ID)
+	}
+	if final.FindSaved != nil {
+		final.FindSaved(txs, w.saved[:])
+	}
+	return txs
+}
+
+// Add is AddAll for one entry.
+func (p *Pool) Add(e *Entry, final Ledger) (refusal error) {
+	p.AddAll([]*Entry{e}, final, func(_ int, err error) { refusal = err })
+	return refusal
+}
+
+// AddAll puts entries in the pool, apart from those whose transactions are there or are saved. refused is given the index of each that it turns away.
+func (p *Pool) AddAll(entries []*Entry, final Ledger, refused func(index int, err error)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.byID[e.ID] != nil || final.Saved(e.ID) {
-		return nil
-	}
 	p.now = final.Time
+	for first := 0; first < len(entries); first += AtOnce {
+		some := entries[first:min(first+AtOnce, len(entries))]
+		p.byID.prefetch(p.window.fill(some, final))
+		for i, e := range some {
+			if p.window.saved[i] || p.byID.get(&e.ID) != nil {
+				continue
+			}
+			if err := p.add(e, final); err != nil {
+				refused(first+i, err)
+			}
+		}
+	}
+}
+
+func (p *Pool) add(e *Entry, final Ledger) error {
+	e.size, e.share = int32(len(e.Raw)), nil
 	isReady, err := p.judge(e, final)
 	amount, isCovered := p.claim(p.pledges.of(e), e, p.isAccepted(e.Origin), final.FeeOf)
 	switch {
@@ -256,7 +280,7 @@ func (p *Pool) Add(e *Entry, final Ledger) error {
 		err = p.park(e)
 	default:
 		if err = p.refusal(e, 0); err == nil {
-			p.byID[e.ID] = e
+			p.byID.add(e)
 			p.release(e)
 		}
 	}
@@ -276,79 +300,4 @@ func (p *Pool) Since(mark uint64) ([]*Entry, uint64) {
 	return ready[sort.Search(len(ready), func(i int) bool { return ready[i].place > mark }):], p.places
 }
 
-// Sweep brings the pool up to a new block, and shows left each entry that it removes: those that are saved,
-// that have expired, that never can follow their predecessor, and for which stands is false. stands renews an entry's pledge.
-//
-// A client's entry stays though its sender's funds no longer cover its fee beside the earlier pledges, since a block will save it, if only as failed.
-// Leaders turn it away until those before it have gone, so it counts as waste, once. An offer leaves, and is sent again.
-func (p *Pool) Sweep(final Ledger, stands func(*Entry) bool, left func(e *Entry, saved bool)) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.now = final.Time
-	p.orphans.forget(final.Time)
-	p.recalled.drop(func(tx *chain.Tx) bool { return tx.Guard.Expiry <= final.Time || final.Saved(tx.ID) })
-	if len(p.pledges) > 0 {
-		p.pledges = pledges{}
-	}
-	wasted := 0
-	// A ready entry lies after its predecessor, whose fate is thus known.
-	for _, e := range slices.Concat(p.ready.entries, p.Parked()) {
-		e.saved = final.Saved(e.ID)
-		stays := !e.saved && p.mayBeSaved(e, final, stands)
-		amount, isCovered := uint64(0), false
-		if stays {
-			amount, isCovered = p.claim(p.pledges.of(e), e, true, final.FeeOf)
-		}
-		if !e.saved && !isCovered && e.place != 0 && !e.wasted {
-			e.wasted = true
-			wasted++
-		}
-		if isCovered || stays && p.isOfClients() {
-			p.pledges.add(e, amount)
-			p.keep(e, final)
-		} else {
-			left(e, e.saved)
-			p.remove(e)
-		}
-	}
-	if p.isOfClients() {
-		p.leash.onBlock(p.ready.entries, wasted)
-	}
-	p.ready.entries = slices.DeleteFunc(p.ready.entries, (*Entry).Gone)
-	p.parked.entries = slices.DeleteFunc(p.parked.entries, hasLeftParking)
-	p.countSurplus()
-	// What is filed under a predecessor is rebuilt here, so that nothing which has left stays in memory.
-	clear(p.waiting)
-	for _, e := range p.parked.entries {
-		p.waiting[*e.After] = append(p.waiting[*e.After], e)
-	}
-}
-
 func (p *Pool) isOfClients() bool { return p.floor == 0 }
-
-func (p *Pool) mayBeSaved(e *Entry, final Ledger, stands func(*Entry) bool) bool {
-	isReady, err := p.judge(e, final)
-	return err == nil && e.Guard.Expiry > final.Time && stands(e) && (e.place == 0 || isReady)
-}
-
-// keep carries an entry over a block, and makes it ready if it was only parked for that block.
-func (p *Pool) keep(e *Entry, final Ledger) {
-	if e.place != 0 {
-		p.regrade(e)
-	} else if isReady, _ := p.judge(e, final); isReady {
-		p.unpark(e)
-	}
-}
-
-func (p *Pool) remove(e *Entry) {
-	if e.place == 0 {
-		p.parked.count(e, -1)
-	} else {
-		p.ready.count(e, -1)
-		p.byClass.count(e, -1)
-	}
-	e.gone = true
-	if delete(p.byID, e.ID); e.Settle != nil {
-		e.Settle(e.saved)
-	}
-}

@@ -33,6 +33,12 @@ func (b *bench) final() Ledger {
 	return Ledger{Time: b.time, Saved: func(id chain.TxID) bool { return b.saved[id] }}
 }
 
+func (b *bench) Holds(tx *chain.Tx) bool {
+	held := []bool{false}
+	b.FindHeld([]*chain.Tx{tx}, held)
+	return held[0]
+}
+
 var signer = ledgertest.Key("alice")
 
 // entry returns a new entry, which follows after unless that is nil.

@@ -100,13 +100,6 @@ func TxsOf(entries []*Entry) []*chain.Tx {
 	return txs
 }
 
-// A lane is one owner's entries, in order.
-type lane struct {
-	entries []*Entry
-	bytes   int
-	taken   int
-}
-
 // NextBytes returns the size of the oldest transaction, or 0.
 func (q *Line) NextBytes() int {
 	if len(q.entries) == 0 {
@@ -145,82 +138,4 @@ func OldestBetween(taken []*Entry) (ordered []*Entry) {
 		ordered, isPlaced[(*order)[0]] = append(ordered, (*order)[0]), true
 	}
 	return ordered
-}
-
-// fewEntries is room of which the last quarter, which long lanes share, holds no entry.
-const fewEntries = 4
-
-// Take removes up to room bytes from the line. The owners take turns in what it returns, since a
-// block may also run out of work.
-//
-// If not all fit, the shortest lanes go whole, within three quarters of the room, and the others share
-// the rest evenly. So one owner's burst drains without holding up the others.
-func (q *Line) Take(room int) []*Entry {
-	if room <= 0 || q.bytes == 0 {
-		return nil
-	}
-	lanes, laneOf := q.lanes()
-	switch {
-	case q.bytes <= room:
-	case room < fewEntries*q.NextBytes():
-		// Not every lane gets a turn, so by bytes an entry that is a little larger than the others would never have one.
-		slices.SortStableFunc(lanes, func(a, b *lane) int { return cmp.Compare(len(a.entries), len(b.entries)) })
-	default:
-		slices.SortStableFunc(lanes, func(a, b *lane) int { return cmp.Compare(a.bytes, b.bytes) })
-	}
-	whole, reserved := 0, 0
-	for ; whole < len(lanes) && (q.bytes <= room || reserved+lanes[whole].bytes <= room/4*3); whole++ {
-		reserved += lanes[whole].bytes
-	}
-	taken, room := inTurns(nil, slices.Clone(lanes[:whole]), room)
-	taken, _ = inTurns(taken, slices.Clone(lanes[whole:]), room)
-	// Each lane lost its first entries, so one pass keeps the rest in order.
-	kept := q.entries[:0]
-	for i, e := range q.entries {
-		if l := laneOf[i]; l.taken > 0 {
-			l.taken--
-		} else {
-			kept = append(kept, e)
-		}
-	}
-	clear(q.entries[len(kept):])
-	q.entries, q.bytes = kept, q.bytes-BytesOf(taken)
-	return taken
-}
-
-// lanes also returns the lane of each entry.
-func (q *Line) lanes() (lanes, laneOf []*lane) {
-	byOwner := map[Owner]*lane{}
-	laneOf = make([]*lane, len(q.entries))
-	for i, e := range q.entries {
-		l := byOwner[e.lane]
-		if l == nil {
-			l = &lane{}
-			byOwner[e.lane], lanes = l, append(lanes, l)
-		}
-		l.entries, l.bytes, laneOf[i] = append(l.entries, e), l.bytes+len(e.Raw), l
-	}
-	return lanes, laneOf
-}
-
-// inTurns appends entries from each lane in turn, until the lanes are empty or their next do not fit.
-// A turn is worth minWeight bytes, so large transactions get fewer.
-func inTurns(taken []*Entry, lanes []*lane, room int) (_ []*Entry, left int) {
-	for _, l := range lanes {
-		l.bytes = 0
-	}
-	for allowed := minWeight; len(lanes) > 0; allowed += minWeight {
-		lanes = slices.DeleteFunc(lanes, func(l *lane) bool {
-			e := l.entries[l.taken]
-			if len(e.Raw) > room {
-				return true
-			}
-			if l.bytes+weight(e.Tx) <= allowed {
-				taken, room = append(taken, e), room-len(e.Raw)
-				l.taken, l.bytes = l.taken+1, l.bytes+weight(e.Tx)
-			}
-			return l.taken == len(l.entries)
-		})
-	}
-	return taken, room
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // recalled is what a node accepted before its start. Its state may then be too old to judge them, and its pool may have less
-// room, so they wait apart. Has and Holds count them all along, since to refuse one and save it later would be a false answer.
+// room, so they wait apart. Has and FindHeld count them all along, since to refuse one and save it later would be a false answer.
 type recalled struct {
 	inOrder []*chain.Tx
 	byID    map[chain.TxID]*chain.Tx
@@ -26,13 +26,17 @@ func (r *recalled) drop(isOver func(*chain.Tx) bool) {
 	}
 }
 
+func (r *recalled) dropOver(final Ledger) {
+	r.drop(func(tx *chain.Tx) bool { return tx.Guard.Expiry <= final.Time || final.Saved(tx.ID) })
+}
+
 // Recall takes transactions whose signatures have been checked. They leave once saved or expired, or by DropRecalled.
 func (p *Pool) Recall(txs []*chain.Tx) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.recalled = recalled{byID: map[chain.TxID]*chain.Tx{}}
 	for _, tx := range txs {
-		if p.find(tx.ID) == nil {
+		if p.find(&tx.ID) == nil {
 			p.recalled.inOrder, p.recalled.byID[tx.ID] = append(p.recalled.inOrder, tx), tx
 		}
 	}
@@ -46,25 +50,4 @@ func (p *Pool) DropRecalled(ids map[chain.TxID]bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.recalled.drop(func(tx *chain.Tx) bool { return ids[tx.ID] })
-}
-
-// Find returns the transaction with an id, or nil.
-func (p *Pool) Find(id chain.TxID) *chain.Tx {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	return p.find(id)
-}
-
-func (p *Pool) find(id chain.TxID) *chain.Tx {
-	if e := p.byID[id]; e != nil {
-		return e.Tx
-	}
-	return p.recalled.byID[id]
-}
-
-// All returns every transaction, the ready ones first.
-func (p *Pool) All() []*chain.Tx {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	return slices.Concat(TxsOf(p.ready.entries), p.recalled.inOrder, TxsOf(p.Parked()))
 }

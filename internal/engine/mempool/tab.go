@@ -33,11 +33,12 @@ func (t *Tab) Reserve(owner Owner, tx *chain.Tx, backlog bool) error {
 	p := t.pool
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	if err := p.refusal(&Entry{Tx: tx, Owner: owner, Backlog: backlog, Origin: t.Origin}, t.bytes); err != nil {
+	e := Entry{Tx: tx, Owner: owner, Backlog: backlog, Origin: t.Origin}
+	if err := p.refusal(&e, t.bytes); err != nil {
 		return err
 	}
 	if p.leash.isOn() {
-		if !p.leash.lets(owner, p.ready.byOwner[owner]+t.byOwner[owner]) {
+		if !p.leash.lets(owner, p.heldBy(&e)+t.byOwner[owner]) {
 			return ErrNoRoom
 		}
 		t.byOwner[owner] += weight(tx)

@@ -58,10 +58,13 @@ func (q *Line) TakeUrgent(room int, lot Lot) []*Entry {
 			urgent = append(urgent, e)
 		}
 	}
+	if len(urgent) == 0 {
+		return q.Take(room)
+	}
 	slices.SortStableFunc(urgent, func(a, b *Entry) int { return cmp.Compare(a.deadline, b.deadline) })
 	first := map[*Entry]bool{}
 	others := room / 2
-	if len(urgent) > 0 && len(urgent[0].Raw) > room-others && lot.Admits(room, others) {
+	if len(urgent[0].Raw) > room-others && lot.Admits(room, others) {
 		others = max(room-len(urgent[0].Raw), 0)
 	}
 	for len(first) < len(urgent) && len(urgent[len(first)].Raw) <= room-others {

@@ -1,8 +1,6 @@
 package verify
 
 import (
-	"bytes"
-	"errors"
 	"slices"
 	"time"
 
@@ -46,19 +44,30 @@ type Intake struct {
 	Uptime     func() time.Duration
 	// OnChecked takes each arrival with its outcome.
 	OnChecked func(*Arrival)
+	// HasCores, if set, reports whether several batches may be checked at once.
+	HasCores func() bool
 
 	queue []*Arrival
-	// batch is being checked, and its oldest came at busySince.
-	batch     []*Arrival
-	busySince time.Duration
-	busy      bool
+	// checks are under way, or wait for an earlier one. Their outcomes are handed on in order, which keeps chains whole.
+	checks []*check
 	// fitting is how many transactions have lately been checked within batchSpan.
 	fitting int
 }
 
+// A check is one batch.
+type check struct {
+	batch []*Arrival
+	// since is when its oldest came.
+	since   time.Duration
+	isEnded bool
+}
+
+// FullBatch is so many signatures that a larger batch is hardly cheaper for each.
+const FullBatch = 1024
+
 const (
-	// A batch of fullBatch is hardly dearer, for each signature, than a larger one.
-	fullBatch    = 1024
+	// mostChecks keeps up with 600,000 transactions a second.
+	mostChecks   = 4
 	mostBatch    = 4096
 	leastBatch   = 256
 	leastShare   = 16
@@ -150,7 +159,14 @@ func (in *Intake) FreshBytes() (bytes int) {
 
 // OfferedBytes returns the size of what has come for a block of this node, and is not in its pool yet.
 func (in *Intake) OfferedBytes() (bytes int) {
-	for _, a := range slices.Concat(in.queue, in.batch) {
+	for _, c := range in.checks {
+		bytes += offeredBytes(c.batch)
+	}
+	return bytes + offeredBytes(in.queue)
+}
+
+func offeredBytes(arrivals []*Arrival) (bytes int) {
+	for _, a := range arrivals {
 		if !a.Adopted {
 			bytes += a.bytes - 32*len(a.Raw)
 		}
@@ -172,48 +188,56 @@ func (in *Intake) wanted(appetite Appetite) (arrivals, txs int, since time.Durat
 // HoldsFrom reports whether anything wanted that came by an uptime is still unchecked.
 func (in *Intake) HoldsFrom(at time.Duration, appetite Appetite) bool {
 	_, _, since := in.wanted(appetite)
-	return in.busy && in.busySince <= at || since <= at
+	return slices.ContainsFunc(in.checks, func(c *check) bool { return c.since <= at }) || since <= at
 }
 
-// Advance starts a batch if one is due. neededAt is when a block will next want what waits.
+// Advance starts the batches that are due. neededAt is when a block will next want what waits.
 func (in *Intake) Advance(neededAt time.Duration, appetite Appetite, alarm *pace.Alarm) {
-	arrivals, txs, since := in.wanted(appetite)
-	if in.busy || arrivals == 0 {
-		return
+	for len(in.checks) == 0 || len(in.checks) < mostChecks && in.HasCores != nil && in.HasCores() {
+		arrivals, txs, since := in.wanted(appetite)
+		wait := min(max((neededAt-since)/2, shortestWait), longestWait)
+		// Only a full batch is worth a further core.
+		if arrivals == 0 || txs < FullBatch && (len(in.checks) > 0 || !alarm.Reached(min(since+wait, neededAt))) {
+			return
+		}
+		most := max(in.fitting, leastBatch)
+		if neededAt-alarm.Now < longestWait {
+			most = min(most, FullBatch)
+		}
+		in.start(&check{batch: in.takeBatch(max(most/arrivals, leastShare), appetite), since: since})
 	}
-	wait := min(max((neededAt-since)/2, shortestWait), longestWait)
-	if txs < fullBatch && !alarm.Reached(min(since+wait, neededAt)) {
-		return
-	}
-	most := max(in.fitting, leastBatch)
-	if neededAt-alarm.Now < longestWait {
-		most = min(most, fullBatch)
-	}
-	batch, sieve := in.takeBatch(max(most/arrivals, leastShare), appetite), in.OpenSieve()
-	in.busy, in.batch, in.busySince = true, batch, since
+}
+
+func (in *Intake) start(c *check) {
+	in.checks = append(in.checks, c)
+	sieve := in.OpenSieve()
 	var took time.Duration
 	in.Background(func() {
 		defer sieve.Gate.Close()
 		// A wait for a worker is left out, since smaller batches would only wait more often.
 		begunAt := in.Uptime()
-		in.Verifier.checkArrivals(batch, sieve)
+		in.Verifier.checkArrivals(c.batch, sieve)
 		took = in.Uptime() - begunAt
 	}, func() {
-		in.busy, in.batch = false, nil
-		in.learn(batch, took)
+		c.isEnded = true
+		in.learn(c.batch, took)
+		in.handOn()
+	})
+}
+
+func (in *Intake) handOn() {
+	for len(in.checks) > 0 && in.checks[0].isEnded {
+		batch := in.checks[0].batch
+		in.checks = slices.Delete(in.checks, 0, 1)
 		for _, a := range batch {
 			in.OnChecked(a)
 		}
-	})
+	}
 }
 
 // learn takes a batch that lasted so long. A short one may have fitted within a container's quota, so growth goes by steps.
 func (in *Intake) learn(batch []*Arrival, took time.Duration) {
-	txs := 0
-	for _, a := range batch {
-		txs += len(a.Raw)
-	}
-	fitting := min(int(time.Duration(txs)*batchSpan/max(took, batchSpan/4)), mostBatch)
+	fitting := min(int(time.Duration(txsIn(batch))*batchSpan/max(took, batchSpan/4)), mostBatch)
 	if took > batchSpan || fitting > in.fitting {
 		in.fitting = fitting
 	}
@@ -241,64 +265,4 @@ func (in *Intake) takeBatch(share int, appetite Appetite) (batch []*Arrival) {
 		return len(a.Raw) == 0
 	})
 	return batch
-}
-
-func (v *Verifier) checkArrivals(batch []*Arrival, sieve Sieve) {
-	for _, a := range batch {
-		sieve.Origin, sieve.IsFirst = a.Origin, a.Origin == mempool.AdoptedFromOutside
-		a.Candidates = v.Screen(a.Raw, sieve, a.Pool, a.Owner, a.Backlog)
-		a.Forged = slices.ContainsFunc(a.Candidates, func(c Candidate) bool { return c.Tx == nil || errors.Is(c.Err, ErrSignature) })
-	}
-	// A client that retries has its transaction forwarded by several nodes at once, and only the first
-	// is checked. If that came with a forgery, the others are checked after all.
-	groups, repeats := v.firsts(batch)
-	v.markForged(batch, groups)
-	clear(groups)
-	for _, r := range repeats {
-		if r.Copy = !r.first.Forged; !r.Copy && !batch[r.arrival].Forged && !v.isKnown(r.Tx) {
-			groups[r.arrival] = append(groups[r.arrival], r.Tx)
-		}
-	}
-	v.markForged(batch, groups)
-}
-
-func (v *Verifier) markForged(batch []*Arrival, groups [][]*chain.Tx) {
-	for _, bad := range v.blame(groups) {
-		batch[bad].Forged = true
-	}
-}
-
-// A repeat is a candidate whose very bytes came earlier in the batch, for the same pool.
-type repeat struct {
-	*Candidate
-	arrival int
-	first   *Arrival
-}
-
-// firsts returns what is to be checked of each arrival, apart from the repeats.
-func (v *Verifier) firsts(batch []*Arrival) (groups [][]*chain.Tx, repeats []repeat) {
-	type place struct {
-		pool *mempool.Pool
-		id   chain.TxID
-	}
-	type sighting struct {
-		raw []byte
-		in  *Arrival
-	}
-	seen, groups := map[place]sighting{}, make([][]*chain.Tx, len(batch))
-	for i, a := range batch {
-		for j := range a.Candidates {
-			c := &a.Candidates[j]
-			if a.Forged || !c.Stands() {
-				continue
-			}
-			at := place{a.Pool, c.Tx.ID}
-			if first := seen[at]; bytes.Equal(first.raw, c.Tx.Raw) {
-				repeats = append(repeats, repeat{c, i, first.in})
-			} else if seen[at] = (sighting{c.Tx.Raw, a}); !v.isKnown(c.Tx) {
-				groups[i] = append(groups[i], c.Tx)
-			}
-		}
-	}
-	return groups, repeats
 }

@@ -44,73 +44,105 @@ type Sieve struct {
 // Screen parses transactions and sifts them. Each that stands keeps a copy of its bytes, and so not the message that brought it.
 func (v *Verifier) Screen(raw [][]byte, sieve Sieve, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner, backlog bool) []Candidate {
 	v.Work.TxsParsed.Add(uint64(len(raw)))
-	candidates, tab := make([]Candidate, len(raw)), pool.OpenTab()
-	tab.Origin = sieve.Origin
-	for window := range slices.Chunk(candidates, siftedAtOnce) {
-		if !tab.IsFull(backlog) || !v.turnAway(window, raw, sieve, pool) {
-			for i := range window {
-				c := &window[i]
-				c.Tx, c.Err = chain.ParseTx(v.Domain.Network, slices.Clone(raw[i]))
-				c.Backlog = backlog
-			}
-			sieve.sift(window, pool, tab, owner)
-		}
+	candidates, s := make([]Candidate, len(raw)), sieve.start(pool, owner)
+	for window := range slices.Chunk(candidates, mempool.AtOnce) {
+		some := raw[:len(window)]
 		raw = raw[len(window):]
+		if s.tab.IsFull(backlog) && s.turnAway(v.Domain.Network, window, some) {
+			continue
+		}
+		var txs [mempool.AtOnce]*chain.Tx
+		var errs [mempool.AtOnce]error
+		chain.ParseEach(v.Domain.Network, some, txs[:], errs[:])
+		for i := range window {
+			window[i] = Candidate{Tx: txs[i], Err: errs[i], Backlog: backlog}
+		}
+		s.sift(window)
 	}
 	return candidates
 }
 
-// turnAway answers for transactions that have come to a full pool, as most do in an overload. It copies none and hashes them
-// together, only to find those that the node has already. It does nothing if any deserves another answer, and reports whether it did.
-func (v *Verifier) turnAway(window []Candidate, raw [][]byte, s Sieve, pool *mempool.Pool) bool {
-	txs, err := chain.ParseTxs(v.Domain.Network, raw[:len(window)])
+// Sift judges candidates for a pool. owner says against whom one counts there.
+func (s Sieve) Sift(candidates []Candidate, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner) {
+	sifting := s.start(pool, owner)
+	for window := range slices.Chunk(candidates, mempool.AtOnce) {
+		sifting.sift(window)
+	}
+}
+
+// A sifting is a sieve at work on one batch for one pool.
+type sifting struct {
+	Sieve
+	pool  *mempool.Pool
+	tab   *mempool.Tab
+	owner func(*chain.Tx) mempool.Owner
+}
+
+func (s Sieve) start(pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner) sifting {
+	tab := pool.OpenTab()
+	tab.Origin = s.Origin
+	return sifting{s, pool, tab, owner}
+}
+
+// turnAway answers for transactions that have come to a full pool, as most do in an overload. It copies none, and hashes them
+// only to find those that the node has already. It does nothing if any deserves another answer, and reports whether it did.
+func (s *sifting) turnAway(network chain.Hash, window []Candidate, raw [][]byte) bool {
+	txs, err := chain.ParseTxs(network, raw)
 	if err != nil || slices.ContainsFunc(txs, s.isTooLate) {
 		return false
 	}
 	for i, tx := range txs {
-		if window[i] = (Candidate{Tx: tx, Copy: s.isCopy(tx, pool)}); !window[i].Copy {
+		window[i] = Candidate{Tx: tx}
+	}
+	s.markCopies(window)
+	for i := range window {
+		if !window[i].Copy {
 			window[i].Err = mempool.ErrNoRoom
 		}
 	}
 	return true
 }
 
-func (s Sieve) isCopy(tx *chain.Tx, pool *mempool.Pool) bool {
-	return s.Gate.Saved(tx.ID) || !s.IsRecall && pool.Holds(tx)
+func (s *sifting) markCopies(window []Candidate) {
+	txs := make([]*chain.Tx, 0, mempool.AtOnce)
+	for i := range window {
+		if window[i].Err == nil {
+			txs = append(txs, window[i].Tx)
+		}
+	}
+	var found [mempool.AtOnce]bool
+	s.Gate.FindSaved(txs, found[:])
+	if !s.IsRecall {
+		s.pool.FindHeld(txs, found[:])
+	}
+	next := 0
+	for i := range window {
+		if window[i].Err == nil {
+			window[i].Copy = found[next]
+			next++
+		}
+	}
 }
 
 func (s Sieve) isTooLate(tx *chain.Tx) bool { return tx.Guard.Expiry < s.Soonest }
 
-// siftedAtOnce is enough to keep memory busy, and few enough that what they read stays in the cache.
-const siftedAtOnce = 64
-
-// Sift judges candidates for a pool. owner says against whom one counts there.
-func (s Sieve) Sift(candidates []Candidate, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner) {
-	tab := pool.OpenTab()
-	tab.Origin = s.Origin
-	for window := range slices.Chunk(candidates, siftedAtOnce) {
-		s.sift(window, pool, tab, owner)
-	}
-}
-
-func (s Sieve) sift(window []Candidate, pool *mempool.Pool, tab *mempool.Tab, owner func(*chain.Tx) mempool.Owner) {
-	senders := make([]chain.Address, 0, len(window))
+func (s *sifting) sift(window []Candidate) {
+	s.markCopies(window)
+	senders := make([]chain.Address, 0, mempool.AtOnce)
 	for i := range window {
 		c := &window[i]
-		if c.Err != nil {
+		if !c.Stands() || s.isTooLate(c.Tx) {
 			continue
 		}
-		if c.Copy = s.isCopy(c.Tx, pool); c.Copy || s.isTooLate(c.Tx) {
-			continue
-		}
-		if c.Err = tab.Reserve(owner(c.Tx), c.Tx, c.Backlog); c.Err == nil {
+		c.Err = s.tab.Reserve(s.owner(c.Tx), c.Tx, c.Backlog)
+		if c.Err == nil {
 			senders = append(senders, c.Tx.FeePayer())
 		}
 	}
 	s.Gate.Prefetch(senders)
 	for i := range window {
 		if c := &window[i]; c.Stands() {
-			c.Err = s.admit(c, pool, tab)
+			c.Err = s.admit(c, s.pool, s.tab)
 		}
 	}
 }
@@ -148,24 +180,62 @@ func (s Sieve) rehearse(tx *chain.Tx, pool *mempool.Pool) error {
 	return s.Gate.Rehearse(tx)
 }
 
-// unchecked returns the transactions of candidates that stand and that no pool holds, with their places.
-func (v *Verifier) unchecked(candidates []Candidate) (txs []*chain.Tx, places []int) {
-	for i := range candidates {
-		if c := &candidates[i]; c.Stands() && !v.isKnown(c.Tx) {
-			txs, places = append(txs, c.Tx), append(places, i)
+// Each checks the signatures of candidates that stand, and refuses exactly the bad ones.
+//
+// Several lists are tried as one batch. If that fails, each is checked as if it had come alone, so one caller's
+// forgeries can no more than double what the others cost.
+func (v *Verifier) Each(lists ...[]Candidate) {
+	if len(lists) > 1 {
+		var txs []*chain.Tx
+		for _, candidates := range lists {
+			txs = appendStanding(txs, candidates)
+		}
+		txs = v.unknown(txs)
+		if len(txs) == 0 {
+			return
+		}
+		v.count(len(txs))
+		if chain.AreSurelySigned(txs) {
+			return
 		}
 	}
-	return txs, places
+	for _, candidates := range lists {
+		v.refuseForged(candidates)
+	}
 }
 
-// Each checks the signatures of candidates that stand, and refuses exactly the bad ones.
-func (v *Verifier) Each(candidates []Candidate) {
-	txs, places := v.unchecked(candidates)
+// CostOf returns about how many signatures of Ed25519 would take as long to check as those of the candidates that stand.
+func CostOf(candidates []Candidate) (signatures int) {
+	for i := range candidates {
+		switch c := &candidates[i]; {
+		case !c.Stands():
+		case isDear(c.Tx):
+			signatures += dearTimes
+		default:
+			signatures++
+		}
+	}
+	return signatures
+}
+
+func (v *Verifier) refuseForged(candidates []Candidate) {
+	txs := v.unknown(appendStanding(make([]*chain.Tx, 0, len(candidates)), candidates))
 	if len(txs) == 0 {
 		return
 	}
 	v.count(len(txs))
+	next := 0
 	for _, bad := range chain.VerifyTxs(txs) {
-		candidates[places[bad]].Err = ErrSignature
+		next += slices.IndexFunc(candidates[next:], func(c Candidate) bool { return c.Tx == txs[bad] })
+		candidates[next].Err = ErrSignature
 	}
+}
+
+func appendStanding(txs []*chain.Tx, candidates []Candidate) []*chain.Tx {
+	for i := range candidates {
+		if c := &candidates[i]; c.Stands() {
+			txs = append(txs, c.Tx)
+		}
+	}
+	return txs
 }

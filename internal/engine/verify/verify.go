@@ -32,6 +32,23 @@ func (v *Verifier) isKnown(tx *chain.Tx) bool {
 	return slices.ContainsFunc(v.Pools, func(pool *mempool.Pool) bool { return pool.Holds(tx) })
 }
 
+// unknown deletes the transactions that a pool holds, and that thus have been checked.
+func (v *Verifier) unknown(txs []*chain.Tx) []*chain.Tx {
+	kept := txs[:0]
+	for some := range slices.Chunk(txs, mempool.AtOnce) {
+		var held [mempool.AtOnce]bool
+		for _, pool := range v.Pools {
+			pool.FindHeld(some, held[:])
+		}
+		for i, tx := range some {
+			if !held[i] {
+				kept = append(kept, tx)
+			}
+		}
+	}
+	return kept
+}
+
 func (v *Verifier) count(txs int) {
 	v.Work.TxSignatures.Add(uint64(txs))
 	v.Work.SignatureBatches.Add(1)
@@ -41,11 +58,16 @@ func (v *Verifier) count(txs int) {
 // a batch and takes ten times as long, so far fewer of those are worth a processor.
 const smallestShare, smallestDearShare = 1024, 32
 
+// dearTimes is how many signatures in a batch take as long as one of P-256.
+const dearTimes = 16
+
+func isDear(tx *chain.Tx) bool { return tx.Seals != nil && tx.SealWork() >= chain.P256Work }
+
 // sharesOf returns among how many processors it pays to divide some transactions.
 func sharesOf(txs []*chain.Tx) int {
 	dear := 0
 	for _, tx := range txs {
-		if tx.Seals != nil && tx.SealWork() >= chain.P256Work {
+		if isDear(tx) {
 			dear++
 		}
 	}

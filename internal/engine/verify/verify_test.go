@@ -98,3 +98,26 @@ func TestAnOfferWaitsForItsCheckThroughOneWholeTurnAtMost(t *testing.T) {
 	require.Len(t, in.queue, 1)
 	require.True(t, in.queue[0].Adopted, "this node answers for it")
 }
+
+func TestCallersWhoShareABatchAreRefusedOnlyTheirOwnForgeries(t *testing.T) {
+	txs := signed(t, 2100)
+	for _, forged := range [][]int{nil, {0}, {1, 9}, {2099}} {
+		v, all := &Verifier{Work: new(trace.Work)}, make([]Candidate, len(txs))
+		for i, tx := range txs {
+			all[i].Tx = tx
+		}
+		for _, at := range forged {
+			spoil(txs[at])
+		}
+		v.Each(all[:1], all[1:10], nil, all[10:])
+		var refused []int
+		for i, c := range all {
+			if c.Err != nil {
+				refused = append(refused, i)
+				spoil(c.Tx)
+			}
+		}
+		require.Equal(t, forged, refused)
+		require.LessOrEqual(t, v.Work.TxSignatures.Load(), uint64(len(txs)*min(1+len(forged), 2)))
+	}
+}

@@ -15,6 +15,7 @@ import (
 
 	"harbor/api"
 	"harbor/chain"
+	"harbor/internal/budget"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
 	"harbor/internal/node/queryprocess"
@@ -26,9 +27,9 @@ const (
 	// maxWorkers is how many calls may read blocks or state at once. The rest wait their turn, so
 	// that readers cannot take the machine from consensus.
 	maxWorkers = 2
-	// maxBatches is how many batches of transactions the node is given at once.
-	maxBatches     = 16
-	maxHeaderReads = 16
+	// maxEntering is how many transactions the node is given at once. A request counts as leastEntering at least.
+	maxEntering, leastEntering = 16 * api.MaxBatch, 16
+	maxHeaderReads             = 16
 	// behindWait is how long a node that is behind a caller's min_height waits to reach it.
 	behindWait = 2 * time.Second
 )
@@ -52,7 +53,7 @@ type service struct {
 	// loader lets one whole state be checked or written at a time.
 	loader workers
 	// entry hands batches to the node.
-	entry workers
+	entry *budget.Queue
 	// portioning sizes one message of receipts at a time.
 	portioning workers
 	// headerReads bounds the files that are open for reads too short to queue for.
@@ -69,7 +70,7 @@ func newService(node Node, options Options) *service {
 	return &service{
 		node: node, options: options, watchers: newHub(node), proofs: newProver(node), attendance: attendance,
 		workers: newWorkers(maxWorkers), relayWorkers: newWorkers(maxWorkers), loader: newWorkers(1),
-		entry: newWorkers(maxBatches), portioning: newWorkers(1), headerReads: make(chan struct{}, maxHeaderReads),
+		entry: budget.NewQueue(maxEntering), portioning: newWorkers(1), headerReads: make(chan struct{}, maxHeaderReads),
 		applicationWorkers: newSharedWorkers(maxWorkers + 1), queries: queryprocess.NewPool(options.Log),
 		marshalerWorkers: newWorkers(maxWorkers), marshalers: queryprocess.NewPool(options.Log),
 	}

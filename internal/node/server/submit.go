@@ -228,7 +228,11 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 		admissions = slices.Repeat([]engine.Admission{{Err: &engine.Refusal{Code: engine.RefusedPoolFull, Detail: tooManyWatched}}}, count)
 	case len(request.Transactions) > 0:
 		settle := callOf(ctx).settleLater()
-		if err := s.entry.do(ctx, func() error { admissions = s.node.Submit(request.Transactions, request.Backlog, settle); return nil }); err != nil {
+		err := s.entry.DoSized(ctx, callOf(ctx).caller, max(len(request.Transactions), leastEntering), func() error {
+			admissions = s.node.Submit(request.Transactions, request.Backlog, settle)
+			return nil
+		})
+		if err != nil {
 			return nil, err
 		}
 	}
