@@ -21,7 +21,7 @@ import (
 type records struct {
 	home.Home
 	known func() ([]*chain.Genesis, error)
-	of    func(*chain.Genesis) (signed.Ledger, error)
+	of    func(*chain.Genesis) signed.Ledger
 	// alone runs a change while no signer has the record open.
 	alone func(context.Context, signed.Ledger, func(signed.Ledger) error) error
 	// newest returns the height of the last block that the validator would go on from.
@@ -41,7 +41,7 @@ func (p *program) validatorsRecords(name string) (*records, error) {
 	if h.Signer != "" {
 		return nil, errors.New("this validator's records are with its remote signer; there, use `harbor signer moved` or `harbor signer abandon`")
 	}
-	return &records{h.Home, h.Ledgers, func(genesis *chain.Genesis) (signed.Ledger, error) { return h.Signed(h.Home, genesis), nil }, h.changeRecord, h.newestBlock, false}, nil
+	return &records{h.Home, h.Ledgers, func(genesis *chain.Genesis) signed.Ledger { return h.Signed(h.Home, genesis) }, h.changeRecord, h.newestBlock, false}, nil
 }
 
 func (p *program) signersRecords(name string) (*records, error) {
@@ -54,7 +54,7 @@ func (p *program) signersRecords(name string) (*records, error) {
 	}
 	return &records{
 		Home: s.Home, known: func() ([]*chain.Genesis, error) { return signerhost.Recorded(s.Home) },
-		of: func(genesis *chain.Genesis) (signed.Ledger, error) { return signed.Apart(s.Home, genesis) },
+		of: func(genesis *chain.Genesis) signed.Ledger { return signed.Apart(s.Home, genesis) },
 		alone: func(_ context.Context, record signed.Ledger, change func(signed.Ledger) error) error {
 			return change(record)
 		},
@@ -63,11 +63,7 @@ func (p *program) signersRecords(name string) (*records, error) {
 }
 
 func (r *records) change(ctx context.Context, genesis *chain.Genesis, change func(signed.Ledger) error) error {
-	record, err := r.of(genesis)
-	if err != nil {
-		return err
-	}
-	return r.alone(ctx, record, change)
+	return r.alone(ctx, r.of(genesis), change)
 }
 
 func (p *program) movedCommand(group string, find recordFinder) *cobra.Command {
@@ -88,10 +84,7 @@ since their disks may have been rolled back. Run this command if yours was not.
 or its newest blocks are gone everywhere. The validator then signs there as if it never had.
 It refuses if another ledger has read a block that this validator lacks, or cannot be asked.
 So start the validator first, and forget the provider before any consumer.
-If only the block that is being voted on is gone, "harbor ` + group + ` abandon" is safer.
-
-Founders whose homes were made before release 0.4.0 each need "--forget provider" to start
-their network. That is safe only if the network has never run.`,
+If only the block that is being voted on is gone, "harbor ` + group + ` abandon" is safer.`,
 		Example: "  harbor " + group + " moved",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -137,10 +130,7 @@ their network. That is safe only if the network has never run.`,
 
 func (r *records) copiedLedgers() ([]*chain.Genesis, error) {
 	known, err := r.known()
-	return slices.DeleteFunc(known, func(genesis *chain.Genesis) bool {
-		record, err := r.of(genesis)
-		return err == nil && !record.IsCopy()
-	}), err
+	return slices.DeleteFunc(known, func(genesis *chain.Genesis) bool { return !r.of(genesis).IsCopy() }), err
 }
 
 // namedLedgers takes a name for the newest ledger that has had it.

@@ -121,12 +121,9 @@ func TestAKeptHomeBringsItsVotesLockAndClosingToTheSigner(t *testing.T) {
 
 		// A crash came before the last step.
 		require.NoError(t, os.Rename(n.path(voted.FileName), n.path("votes")))
+		require.NoError(t, os.Remove(filepath.Join(signed.Folder(n.home, n.genesis.Ledger), "rules-5")))
 		n.dateVotes(time.Now().Add(time.Minute))
 		require.Equal(t, imported, n.start())
-
-		// Release 0.3.0 takes this for a loss.
-		require.FileExists(t, n.marker)
-		require.NoFileExists(t, n.path("whole"))
 	})
 }
 
@@ -137,7 +134,7 @@ func TestVotesOfAnOlderReleaseVouchForNobody(t *testing.T) {
 	})
 }
 
-func TestAnOlderReleasesPromiseToSignNoMoreIsKeptBothWays(t *testing.T) {
+func TestAnOlderReleasesPromiseToSignNoMoreIsKept(t *testing.T) {
 	eachKeptNode(t, func(t *testing.T, n keptNode) {
 		require.NoError(t, os.RemoveAll(n.path("closings")))
 		n.write(n.path("closed"), nil)
@@ -145,7 +142,6 @@ func TestAnOlderReleasesPromiseToSignNoMoreIsKeptBothWays(t *testing.T) {
 
 		require.NoError(t, os.Remove(n.path("closed")))
 		require.NotNil(t, n.start().Closed)
-		require.FileExists(t, n.path("closed"), "a rollback needs it")
 	})
 }
 
@@ -247,21 +243,16 @@ func TestVotesSinceARollbackAreTakenOverToo(t *testing.T) {
 		merged := n.start()
 		require.False(t, merged.Lost)
 		require.GreaterOrEqual(t, merged.Position.Height, n.lastBlock().Height)
-
-		require.NoError(t, os.RemoveAll(n.data))
-		require.True(t, n.start().Lost, "the older release may have signed from that folder")
 	})
 }
 
-func TestOnceNoRollbackIsPossibleTheMarkerGoesAndTheFolderCannotMoveTheSigner(t *testing.T) {
+func TestAfterTheFirstStartANodesFolderCannotMoveTheSigner(t *testing.T) {
 	eachKeptNode(t, func(t *testing.T, n keptNode) {
 		votes, err := os.ReadFile(n.path("votes"))
 		require.NoError(t, err)
 		n.rollBackAt(2)
 		n.write(n.path(fmt.Sprint("rules-", chain.ProvenRules)), nil)
 		before := n.start()
-		require.NoFileExists(t, n.marker)
-		// On a read-only volume it would have stayed.
 		n.write(n.marker, nil)
 		require.NoError(t, os.RemoveAll(n.data))
 		require.Equal(t, before, n.start())

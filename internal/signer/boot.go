@@ -2,12 +2,9 @@ package signer
 
 import (
 	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
+	"io/fs"
 	"slices"
 	"strings"
-	"time"
 
 	"harbor/chain"
 	"harbor/internal/storage/disk"
@@ -28,35 +25,19 @@ func isOfAnotherBoot(boot string) func(name string) bool {
 	return func(name string) bool { return strings.HasPrefix(name, bootPrefix) && name != bootPrefix+boot }
 }
 
-// IsUnmarked reports whether the record in a folder names no boot, where the system has one. Release 0.4.0 left it so,
-// and then only a write since the machine started shows that it is of this boot.
-func IsUnmarked(folder, boot string) bool {
-	record, err := os.Stat(filepath.Join(folder, recordName))
-	return boot != "" && err == nil && !record.ModTime().After(bootedAt()) && !slices.ContainsFunc(namesIn(folder), isOfAnotherBoot(""))
-}
-
-// bootedAt is the present if the system does not say.
-func bootedAt() time.Time {
-	var seconds float64
-	text, _ := os.ReadFile("/proc/uptime")
-	_, _ = fmt.Sscan(string(text), &seconds)
-	return time.Now().Add(-time.Duration(seconds * float64(time.Second)))
-}
-
-// IsUnsure reports whether S7 applies to the record in a folder, which a signer may have open.
+// IsUnsure reports whether S7 applies to the record in a folder, which a signer may have open. What it cannot read, it doubts.
 func IsUnsure(folder, boot string) bool {
-	if found, _, err := peek(folder); err == nil && found.isUnsure {
-		return true
+	found, _, unread := peek(folder)
+	names, unlisted := disk.PeekNames(folder)
+	if errors.Is(unread, fs.ErrNotExist) { // The record is lost, which is more than unsure.
+		return slices.ContainsFunc(names, isOfAnotherBoot(boot))
 	}
-	return IsUnmarked(folder, boot) || slices.ContainsFunc(namesIn(folder), isOfAnotherBoot(boot))
+	return unread != nil || unlisted != nil || found.isUnsure || slices.ContainsFunc(names, isOfAnotherBoot(boot))
 }
 
-func namesIn(folder string) (names []string) {
-	entries, _ := os.ReadDir(folder) // Without a folder the record is lost, which is more than unsure.
-	for _, entry := range entries {
-		names = append(names, entry.Name())
-	}
-	return names
+// NamesNoBoot takes the names in a folder. It reports whether there is a record of which no boot is known, as release 0.4.0 left it.
+func NamesNoBoot(names []string) bool {
+	return HasRecord(names) && !slices.ContainsFunc(names, isOfAnotherBoot(""))
 }
 
 // Doubt makes S7 apply to a record of which nobody knows in which boot it was last written.
@@ -100,7 +81,8 @@ func (s *Signer) checkBoot(found *state) error {
 		return err
 	}
 	found.doubtedThrough = doubtedThrough(names)
-	if found.isUnsure = found.isUnsure || s.config.Unmarked || slices.ContainsFunc(names, isOfAnotherBoot(s.config.Boot)); !found.isUnsure {
+	found.isUnsure = found.isUnsure || s.config.Unwatched || slices.ContainsFunc(names, isOfAnotherBoot(s.config.Boot))
+	if !found.isUnsure {
 		s.noteSure()
 		return nil
 	}

@@ -24,10 +24,10 @@ type Config struct {
 	Liable     light.Liable
 	// Retired, if set, reports whether the provider is proven to have ended the ledger. Only then is it closed.
 	Retired func() bool
-	// Boot names the present boot of the machine, or is empty if the system does not tell.
+	// Boot names the present boot of the machine.
 	Boot string
-	// Unmarked is what IsUnmarked says of the record. S7 then applies too.
-	Unmarked bool
+	// Unwatched means that a copy or a rollback of the record might have left no trace. S7 then applies too.
+	Unwatched bool
 	// Now is the clock that stamps the disk's files. The default is time.Now.
 	Now func() time.Time
 }

@@ -16,7 +16,9 @@ const doubtedPrefix = "doubted-"
 // It reports whether S7 applies to that consumer, though the home shows no trace of it.
 func MayHaveForgottenLaunch(folder, boot string, launchedAt uint64) bool {
 	// A signer notes the height before it ends the doubt, so they are read the other way round.
-	return IsUnsure(folder, boot) || doubtedThrough(namesIn(folder)) >= max(launchedAt, 1)
+	isUnsure := IsUnsure(folder, boot)
+	names, err := disk.PeekNames(folder)
+	return isUnsure || err != nil || doubtedThrough(names) >= max(launchedAt, 1)
 }
 
 func doubtedThrough(names []string) (height uint64) {

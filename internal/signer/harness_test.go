@@ -12,6 +12,11 @@ import (
 	"harbor/internal/storage/disk/memdisk"
 )
 
+func TestMain(m *testing.M) {
+	m.Run()
+	disk.SweepMemos()
+}
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)

@@ -30,7 +30,7 @@ func TestANewGroupAfterAKillMakesNoCopy(t *testing.T) {
 		return err == nil && stamp.Changed.Sub(stamp.Modified) > 6*time.Second
 	}, time.Minute, 100*time.Millisecond)
 	require.False(t, must(Inspect(path)).Copied)
-	require.True(t, IsUnsure(path, ""), "a link changes a file in the same way")
+	require.False(t, IsUnsure(path, ""), "a copy would have broken the seal")
 
 	folder.SetMemo(nil) // As in a new container.
 	found := must(Inspect(path))

@@ -3,6 +3,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,7 +38,7 @@ func MayNeed(folder string, key chain.PublicKey) bool {
 
 func peek(folder string) (*state, record, error) {
 	_, unmarked := os.Stat(filepath.Join(folder, waitingMark))
-	kept := traces{disk.PeekLabel(folder), disk.PeekMemo(folder), unmarked == nil}
+	kept := traces{disk.PeekLabel(folder), disk.PeekMemo(folder), disk.PeekBrokenSeal(folder), !errors.Is(unmarked, fs.ErrNotExist)}
 	file, err := disk.Peek(filepath.Join(folder, recordName))
 	if err != nil {
 		return nil, record{}, err

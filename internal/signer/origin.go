@@ -44,19 +44,15 @@ func (r *record) hasChanged(stamp disk.Stamp) bool {
 }
 
 // mayHaveBeenCopied is all that the original of a moved home has to go by. A backup looks the same, so it brings only S7.
-func (r *record) mayHaveBeenCopied(stamp disk.Stamp) bool {
-	return stamp.Read.After(stamp.Modified) || r.Origin.AtRest && isRewritten(stamp) || !r.Origin.AtRest && r.hasChanged(stamp)
-}
-
-// isRewritten is for a file that the signer wrote only when it made it. A later write has wiped out any time of reading.
-func isRewritten(stamp disk.Stamp) bool {
-	born := stamp.Identity.Born
-	return born != 0 && stamp.Modified.Sub(time.Unix(0, int64(born))) > timeToBegin.Std()
+// The record's own time of reading is for a copy that leaves the seal out.
+func mayHaveBeenCopied(stamp disk.Stamp, t traces) bool {
+	return t.hasBrokenSeal || stamp.Read.After(stamp.Modified)
 }
 
 // traces are what is kept apart from a record, to judge it by. They are read first, or they could be of a later write.
 type traces struct {
-	label, memo []byte
+	label, memo   []byte
+	hasBrokenSeal bool
 	// wasUnsure means that a signer has started on the record under S7.
 	wasUnsure bool
 }

@@ -2,14 +2,16 @@ package signer
 
 import (
 	"errors"
+	"io"
+	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/internal/knownbug"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/disk/memdisk"
 )
@@ -21,7 +23,6 @@ func onRealDisk(t *testing.T) (b *bench, record string) {
 	b = (&bench{t: t}).on(folder, founders)
 	t.Cleanup(func() {
 		require.NoError(t, errors.Join(b.Close(), folder.Close()))
-		folder.SetMemo(nil)
 	})
 	b.commit(1)
 	return b, filepath.Join(path, recordName)
@@ -100,12 +101,9 @@ func (r remembering) Memo() []byte        { return r.machine.Memo() }
 func (r remembering) SetMemo(memo []byte) { r.machine.SetMemo(memo) }
 
 // rollBack has a signer vote, and then puts its file system back as it was before, with every file's identity and times.
-func rollBack(t *testing.T, stops bool, meanwhile func(machine *disk.Dir)) *bench {
+func rollBack(t *testing.T, stops bool) *bench {
 	machine := must(disk.OpenDir(t.TempDir()))
-	t.Cleanup(func() {
-		machine.SetMemo(nil)
-		require.NoError(t, machine.Close())
-	})
+	t.Cleanup(func() { require.NoError(t, machine.Close()) })
 	b, folder := newBench(t)
 	b.config.Disk = remembering{folder, machine}
 	b.restart()
@@ -118,23 +116,17 @@ func rollBack(t *testing.T, stops bool, meanwhile func(machine *disk.Dir)) *benc
 	if b.commit(2); stops {
 		require.NoError(t, b.Close())
 	}
-	meanwhile(machine)
 	b.config.Disk = remembering{snapshot, machine}
 	return b
 }
 
 func TestAFileSystemThatIsRolledBackWithoutARebootIsACopy(t *testing.T) {
 	for _, stops := range []bool{true, false} {
-		b := rollBack(t, stops, func(*disk.Dir) {})
+		b := rollBack(t, stops)
 		require.True(t, b.restart().Copied)
 		require.NoError(t, errors.Join(b.Close(), Consent(b.config.Disk, false)))
 		require.True(t, b.trustsItself())
 	}
-}
-
-func TestAFileSystemThatIsRolledBackUnderANewContainerIsDoubted(t *testing.T) {
-	isTrusted := rollBack(t, true, func(machine *disk.Dir) { machine.SetMemo(nil) }).trustsItself()
-	knownbug.Expect(t, "old-home-without-reboot-forks", func(t require.TestingT) { require.False(t, isTrusted) })
 }
 
 func TestANewModeLongAfterACleanStopIsNoSignOfACopy(t *testing.T) {
@@ -154,13 +146,44 @@ func TestASignersOwnReadingOfItsRecordLeavesNoDoubt(t *testing.T) {
 	require.False(t, IsUnsure(filepath.Dir(record), ""))
 }
 
+// copyUnread copies a folder and leaves its files' times of reading alone, as a reflink or a backup program does.
+func copyUnread(t *testing.T, from, to string) {
+	for _, entry := range must(os.ReadDir(from)) {
+		source, copied := filepath.Join(from, entry.Name()), filepath.Join(to, entry.Name())
+		if entry.Type() == fs.ModeSymlink {
+			require.NoError(t, os.Symlink(must(os.Readlink(source)), copied))
+			continue
+		}
+		file := must(disk.Peek(source))
+		content := must(io.ReadAll(io.NewSectionReader(file, 0, must(entry.Info()).Size())))
+		require.NoError(t, errors.Join(file.Close(), os.WriteFile(copied, content, 0o600)))
+	}
+}
+
+func TestAnOriginalIsUnsureThoughItsCopyReadNoFile(t *testing.T) {
+	skipWithoutTimesOfReading(t)
+	for _, stops := range []bool{true, false} {
+		b, record := onRealDisk(t)
+		copyUnread(t, filepath.Dir(record), t.TempDir())
+		if b.commit(2); stops {
+			require.NoError(t, b.Close())
+		}
+		require.False(t, IsUnsure(filepath.Dir(record), ""), "it has signed since that copy")
+		copyUnread(t, filepath.Dir(record), t.TempDir())
+		require.False(t, b.trustsItself())
+		require.False(t, b.Status().Lost)
+	}
+}
+
 func TestAnOriginalThatABackupHasOverwrittenIsUnsure(t *testing.T) {
-	b, folder := newBench(t)
-	b.commit(1)
-	require.NoError(t, b.Close())
-	backup := folder.Clone()
-	b.now = b.now.Add(2 * time.Second)
-	folder.Overwrite(backup, false)
-	require.False(t, b.trustsItself(), "the write has wiped out any time of reading")
-	require.False(t, b.Status().Lost)
+	for _, flag := range []string{"-R", "-a"} {
+		b, record := onRealDisk(t)
+		require.NoError(t, b.Close())
+		folder, backup := filepath.Dir(record), t.TempDir()
+		awaitTick()
+		require.NoError(t, exec.Command("cp", "-a", folder+"/.", backup).Run())
+		require.NoError(t, exec.Command("cp", flag, backup+"/.", folder).Run())
+		require.False(t, b.trustsItself(), "cp %s has wiped out the record's time of reading", flag)
+		require.False(t, b.Status().Lost)
+	}
 }

@@ -73,7 +73,7 @@ func openRecord(folder disk.FS, now func() time.Time, isNew bool) (*recordFile, 
 	if err == nil {
 		// Another ledger's signer may look at the record before this one's first write, and must not take this reading for a copy.
 		disk.LeaveNoTrace(file)
-		found, f.last, err = readRecord(file, traces{disk.LabelOf(folder), disk.MemoOf(folder), slices.Contains(names, waitingMark)})
+		found, f.last, err = readRecord(file, traces{disk.LabelOf(folder), disk.MemoOf(folder), disk.HasBrokenSeal(folder), slices.Contains(names, waitingMark)})
 		f.domain = f.last.Domain
 		err = errors.Join(err, file.Close())
 	}
@@ -119,7 +119,7 @@ func readRecord(file disk.File, t traces) (found *state, _ record, _ error) {
 		// An operator's word on this copying says nothing of a doubt that the original was already under.
 		found.Lost, found.Copied = true, !found.Lost && !t.wasUnsure
 	}
-	found.isUnsure = !found.Lost && newest.mayHaveBeenCopied(stamp)
+	found.isUnsure = !found.Lost && mayHaveBeenCopied(stamp, t)
 	found.trust = readTrust(file)
 	return found, *newest, nil
 }
@@ -209,6 +209,7 @@ func (f *recordFile) overwrite(s *state) error {
 }
 
 func (f *recordFile) flushLast() error {
+	disk.Seal(f.fs) // Any copy so far is older than this write.
 	f.encoded = codec.Append(f.encoded[:0], &f.last)
 	if err := recordPlaces[f.last.Number%2].write(f.file, f.encoded); err != nil {
 		return err

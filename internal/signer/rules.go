@@ -58,7 +58,7 @@ func (c *change) vote(statements []chain.Statement) error {
 	return nil
 }
 
-// noteCleared takes a new vote for a block as the node's word that the restart rules are met. A node of release 0.4.0 gives no other for R10.
+// noteCleared takes a new vote for a block as the node's word that the restart rules are met.
 func (c *change) noteCleared(height uint64) {
 	if c.isUnsure = false; c.RecoveredAt == untilNextVote {
 		c.RecoveredAt = height - 1

@@ -13,7 +13,7 @@
 //	S6  A record that is a copy, is missing, is that of other keys, or lacks a vote that they have signed
 //	    may not be the newest. The signer then says that R4 applies.
 //	S7  Once its machine has booted again, the record may be that of a rolled-back disk. Once another program has
-//	    read or linked it, a copy may have signed since. The signer then says that R10 applies.
+//	    read its folder, a copy may have signed since. Then, or if it cannot tell, the signer says that R10 applies.
 //
 // Early votes make a calm block cost one check of a certificate: the lock, which also proves that the height before is over.
 // A lock that is bound to its parent needs that block's certificate too, and the two share one batch.

@@ -104,8 +104,8 @@ func (p *Plan) records(shared home.Home, validator string) (records []signed.Led
 			if config != nil {
 				records = append(records, config.Signed(h, genesis))
 			}
-		} else if record, err := signed.Apart(h, genesis); err == nil {
-			records = append(records, record)
+		} else {
+			records = append(records, signed.Apart(h, genesis))
 		}
 	}
 	return records

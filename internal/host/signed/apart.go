@@ -1,19 +1,15 @@
 package signed
 
 import (
-	"fmt"
-	"path/filepath"
-
 	"harbor/chain"
 	"harbor/internal/host/home"
 	"harbor/internal/signer"
 )
 
 // Apart returns a ledger in the home of a remote signer. No node runs there, so no older release can have signed there.
-func Apart(h home.Home, genesis *chain.Genesis) (Ledger, error) {
+func Apart(h home.Home, genesis *chain.Genesis) Ledger {
 	nowhere := h.Path("signed", "no-node")
-	mark := filepath.Join(Folder(h, genesis.Ledger), fmt.Sprint("rules-", chain.ProvenRules))
-	return Ledger{Home: h, Genesis: genesis, Data: nowhere, ProviderData: nowhere}, writeEmpty(mark)
+	return Ledger{Home: h, Genesis: genesis, Data: nowhere, ProviderData: nowhere}
 }
 
 // Supersede comes before a host uses a remote signer. If it ever signs by itself again, it must know that its own record is old.

@@ -3,6 +3,7 @@ package signed
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -21,13 +22,13 @@ func begunPath(h home.Home, id chain.LedgerID) string {
 // it, and has been the validator's one home since before the launch. A backup from before the launch has not.
 func (l Ledger) beginIfNew(config signer.Config) error {
 	id := l.Genesis.Ledger
-	if id == chain.ProviderID || exists(begunPath(l.Home, id)) {
+	if id == chain.ProviderID || mayExist(begunPath(l.Home, id)) {
 		return nil
 	}
 	// The provider's signer may not have started yet. Once it has, its record is no longer whole, so this comes first.
 	isBrought := config.BringsKeyTo(Folder(l.Home, chain.ProviderID))
 	since, isWhole := l.providerWholeSince()
-	hasRun := exists(markerPath(l.Home, id)) || config.Retired != nil && config.Retired()
+	hasRun := mayExist(markerPath(l.Home, id)) || config.Retired != nil && config.Retired()
 	if !isBrought && isWhole && since < max(l.Genesis.ProviderHeight, 1) && !hasRun && len(config.Keys) > 0 {
 		if err := l.begin(config); err != nil {
 			return err
@@ -42,7 +43,9 @@ func (l Ledger) begin(config signer.Config) error {
 	if err != nil || signer.HasRecord(names) {
 		return err
 	}
-	if !signer.MayHaveForgottenLaunch(Folder(l.Home, chain.ProviderID), config.Boot, l.Genesis.ProviderHeight) {
+	// The provider's signer notes its doubt before it marks its run, so they are read the other way round.
+	providers := Folder(l.Home, chain.ProviderID)
+	if !isUnwatched(providers) && !signer.MayHaveForgottenLaunch(providers, config.Boot, l.Genesis.ProviderHeight) {
 		return vouchAfter(config.Disk, signer.Create(config.Disk, config.PublicKeys()...))
 	}
 	if err := signer.Doubt(config.Disk); err != nil {
@@ -71,4 +74,10 @@ func writeEmpty(path string) error {
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
+}
+
+// mayExist is for a file whose absence would let a signer trust more.
+func mayExist(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
 }

@@ -32,58 +32,51 @@ func markerPath(h home.Home, id chain.LedgerID) string {
 	return h.Path("signing", fmt.Sprintf("ledger-%d.ran", id))
 }
 
-// An olderRelease is one before 0.4.0, which may have run a ledger's node last, and may do so again until the
-// ledger is on chain.ProvenRules.
+// importedMark, beside a record, means that no such release has votes left to bring. It has its name from releases that
+// left it once the ledger was on version 5 of the rules.
+const importedMark = "rules-5"
+
+// An olderRelease is one before 0.4.0, which may have run a ledger's node last.
 type olderRelease struct {
 	Ledger
 	record disk.FS
 }
 
-// handOver brings all that such a release has signed into the record. It then leaves the marker without its partner. So after
-// a rollback that release knows that it lacks what is signed from now on, and waits under rule R4.
-func (o olderRelease) handOver() (err error) {
-	if o.NoteRules(); o.isPastRollback() {
+// handOver brings all that such a release has signed into the record, once. After that no node's folder can move its signer.
+func (o olderRelease) handOver() error {
+	mark := filepath.Join(Folder(o.Home, o.Genesis.Ledger), importedMark)
+	if o.Genesis.Rules >= chain.ProvenRules || exists(mark) {
 		return nil
 	}
-	marker := markerPath(o.Home, o.Genesis.Ledger)
-	if exists(marker) && !disk.WasOpened(o.Data) && !o.has(voted.OldFileName) && !Inspect(o.Home, o.Genesis.Ledger).Lost {
-		// Whatever it has signed since a rollback has gone with the folder, so the record may not be the newest.
-		if err := signer.TakeForCopy(o.record); err != nil {
+	if o.hasOlderVotes() && node.RulesReached(o.Data) < chain.ProvenRules {
+		if err := o.takeVotes(); err != nil {
 			return err
 		}
 	}
+	_ = writeEmpty(mark) // A full disk must not stop the start, and the next one tries again.
+	return nil
+}
+
+func (o olderRelease) takeVotes() (err error) {
 	data, err := disk.OpenDir(o.Data)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, data.Close()) }()
-	isFirst := Inspect(o.Home, o.Genesis.Ledger).Position.Height <= 1
-	if !o.has(voted.OldFileName) {
-		if isFirst {
-			writeMarker(marker)
-		}
-		return removeIfPresent(data, wholeFile)
-	}
 	if o.Genesis.Ledger == chain.ProviderID && !o.has(wholeFile) {
 		// A release without markers has left no sign of which consumers it ran.
 		if err := noteAllBegun(o.Home); err != nil {
 			return err
 		}
 	}
-	if err := o.importVotes(data, isFirst); err != nil {
+	if err := o.importVotes(data); err != nil {
 		return fmt.Errorf("taking over the votes in %s: %w", o.Data, err)
-	}
-	if isFirst {
-		writeMarker(marker)
-	}
-	if err := removeIfPresent(data, wholeFile); err != nil {
-		return err
 	}
 	// This comes last, so a crash before it repeats the import. The node still needs the blocks in the file.
 	return data.Rename(voted.OldFileName, voted.FileName)
 }
 
-func (o olderRelease) importVotes(data disk.FS, isFirst bool) error {
+func (o olderRelease) importVotes(data disk.FS) error {
 	// This comes first, since reading the journal writes it again.
 	if changedSinceRun(o.Home, o.Data) || isNewerThanItsBlocks(o.Data, data) {
 		if err := signer.TakeForCopy(o.record); err != nil {
@@ -106,7 +99,7 @@ func (o olderRelease) importVotes(data disk.FS, isFirst bool) error {
 	case isRepeat:
 	case isMarked:
 		past.Lost = !o.has(wholeFile)
-	case !isFirst:
+	case kept.Position.Height > 1:
 		// Only the node's own folder says that such a release has run, and a node must not be able to move its signer.
 		past = &signer.Memory{Lost: true}
 	default:
@@ -122,21 +115,7 @@ func (l Ledger) takeOver() error {
 	return change(l.Home, l.Genesis.Ledger, func(record disk.FS) error { return olderRelease{l, record}.handOver() })
 }
 
-// NoteRules ends the precautions against a rollback, if the ledger's node has reached rules that no older release can run.
-// That is noted beside the record, since the node's folder may be lost, and the marker may be on a read-only volume.
-func (l Ledger) NoteRules() {
-	mark := filepath.Join(Folder(l.Home, l.Genesis.Ledger), fmt.Sprint("rules-", chain.ProvenRules))
-	// A failure leaves the precautions in force until the next call.
-	if !l.isPastRollback() && node.RulesReached(l.Data) >= chain.ProvenRules && writeEmpty(mark) == nil {
-		_ = os.Remove(markerPath(l.Home, l.Genesis.Ledger))
-	}
-}
-
-func (l Ledger) isPastRollback() bool {
-	return l.Genesis.Rules >= chain.ProvenRules || node.RulesReached(Folder(l.Home, l.Genesis.Ledger)) >= chain.ProvenRules
-}
-
-// providerWholeSince returns the provider height since which the home has all that was signed. An older release may still run that node.
+// providerWholeSince returns the provider height since which the home has all that was signed. That ledger's votes may not have been taken over yet.
 func (l Ledger) providerWholeSince() (height uint64, isWhole bool) {
 	record, err := signer.Inspect(Folder(l.Home, chain.ProviderID))
 	isWhole = err == nil && !record.Lost
@@ -171,21 +150,4 @@ func (o olderRelease) closedAt(data disk.FS) (*light.Link, error) {
 	return nil, nil
 }
 
-// handBack keeps that release from voting on a ledger that the signer has closed, while a rollback is possible.
-func (l Ledger) handBack(record signer.Status) {
-	if record.Closed != nil && exists(markerPath(l.Home, l.Genesis.Ledger)) {
-		writeMarker(filepath.Join(l.Data, closedFile))
-	}
-}
-
 func (o olderRelease) has(name string) bool { return exists(filepath.Join(o.Data, name)) }
-
-// writeMarker may fail. That release could notice no loss either, where the keys were on a read-only volume.
-func writeMarker(path string) { _ = writeEmpty(path) }
-
-func removeIfPresent(folder disk.FS, name string) error {
-	if err := folder.Remove(name); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return nil
-}

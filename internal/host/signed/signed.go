@@ -29,7 +29,6 @@ type Ledger struct {
 // A Signer has its ledger's record to itself until it is closed.
 type Signer struct {
 	session
-	ledger Ledger
 	// folder is nil if the record could not be opened.
 	folder *disk.Dir
 }
@@ -45,28 +44,33 @@ func (l Ledger) Open(config signer.Config) (*Signer, error) {
 	opened, err := l.open(config)
 	// Only the node can make the room for taking over an older release's votes.
 	if disk.IsFull(err) && l.hasOlderVotes() {
-		return &Signer{session: signer.Unopened{Keys: config.PublicKeys(), Cause: err}, ledger: l}, nil
+		return &Signer{session: signer.Unopened{Keys: config.PublicKeys(), Cause: err}}, nil
 	}
 	return opened, err
 }
 
 func (l Ledger) open(config signer.Config) (*Signer, error) {
+	boot, err := presentBoot()
+	if err != nil {
+		return nil, err
+	}
 	folder, err := openFolder(l.Home, l.Genesis.Ledger)
 	if err != nil {
 		return nil, err
 	}
-	config.Disk, config.Genesis, config.MadeHere, config.Boot = folder, l.Genesis, madeIn(l.Home), presentBoot()
-	opened := &Signer{ledger: l, folder: folder}
+	config.Disk, config.Genesis, config.MadeHere, config.Boot = folder, l.Genesis, madeIn(l.Home), boot
+	opened := &Signer{folder: folder}
 	if err = l.beginIfNew(config); err == nil {
 		err = olderRelease{l, folder}.handOver()
 	}
 	if err == nil {
-		config.Unmarked = signer.IsUnmarked(Folder(l.Home, l.Genesis.Ledger), config.Boot)
+		config.Unwatched = isUnwatched(Folder(l.Home, l.Genesis.Ledger))
 		opened.session, err = signer.Open(config)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("the signer cannot use %s: %w", Folder(l.Home, l.Genesis.Ledger), err), folder.Close())
 	}
+	markRun(folder)
 	return opened, nil
 }
 
@@ -75,8 +79,6 @@ func (s *Signer) Close() error {
 	if s.folder == nil {
 		return nil
 	}
-	s.ledger.NoteRules()
-	s.ledger.handBack(s.Status())
 	return errors.Join(s.session.Close(), s.folder.Close())
 }
 
@@ -99,7 +101,9 @@ func Begin(h home.Home, id chain.LedgerID, key chain.PublicKey) error {
 
 // IsCopy reports whether ConfirmMove would change anything.
 func (l Ledger) IsCopy() bool {
-	return l.IsNoOriginal() || signer.IsUnsure(Folder(l.Home, l.Genesis.Ledger), presentBoot())
+	folder := Folder(l.Home, l.Genesis.Ledger)
+	boot, err := presentBoot()
+	return err != nil || l.IsNoOriginal() || isUnwatched(folder) || signer.IsUnsure(folder, boot)
 }
 
 // IsNoOriginal is IsCopy without the doubts that a reboot or a backup leaves.
@@ -138,7 +142,11 @@ func vouchAfter(folder disk.FS, failure error) error {
 	if failure != nil {
 		return failure
 	}
-	return signer.Vouch(folder, presentBoot())
+	boot, err := presentBoot()
+	if err != nil {
+		return err
+	}
+	return errors.Join(signer.Vouch(folder, boot), removeRuns(folder, ""))
 }
 
 func change(h home.Home, id chain.LedgerID, apply func(disk.FS) error) error {

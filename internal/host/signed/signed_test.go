@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,10 +17,8 @@ var (
 	members = []chain.Validator{{Name: "north", Power: 1, Key: ownKey.Public()}}
 )
 
-func ledgerIn(t *testing.T, h home.Home, id chain.LedgerID, launchedAt uint64) Ledger {
-	l, err := Apart(h, &chain.Genesis{Domain: chain.Domain{Network: chain.Hash{7}, Ledger: id}, Validators: members, ProviderHeight: launchedAt})
-	require.NoError(t, err)
-	return l
+func ledgerIn(h home.Home, id chain.LedgerID, launchedAt uint64) Ledger {
+	return Apart(h, &chain.Genesis{Domain: chain.Domain{Network: chain.Hash{7}, Ledger: id}, Validators: members, ProviderHeight: launchedAt})
 }
 
 // askOnce opens the ledger's signer for one request.
@@ -46,21 +43,21 @@ func vote(t *testing.T, l Ledger, kind chain.Kind, height uint64, block chain.Ha
 func TestForgettingTheProviderMakesNoOlderConsumerLookNew(t *testing.T) {
 	h := home.Home(t.TempDir())
 	require.NoError(t, os.Mkdir(h.Path("genesis"), 0o700))
-	provider := ledgerIn(t, h, chain.ProviderID, 0)
+	provider := ledgerIn(h, chain.ProviderID, 0)
 	require.NoError(t, provider.Forget())
-	require.True(t, recall(t, ledgerIn(t, h, 1, 50)).Memory.Lost)
+	require.True(t, recall(t, ledgerIn(h, 1, 50)).Memory.Lost)
 
 	vote(t, provider, chain.KindSkip, 1, chain.Hash{})
-	require.True(t, recall(t, ledgerIn(t, h, 2, 50)).Memory.Lost, "a node skips before it knows how far the ledger has got")
+	require.True(t, recall(t, ledgerIn(h, 2, 50)).Memory.Lost, "a node skips before it knows how far the ledger has got")
 
 	vote(t, provider, chain.KindPrepare, 2, chain.Hash{1})
-	require.True(t, recall(t, ledgerIn(t, h, 3, 1)).Memory.Lost)
-	require.False(t, recall(t, ledgerIn(t, h, 4, 2)).Memory.Lost)
+	require.True(t, recall(t, ledgerIn(h, 3, 1)).Memory.Lost)
+	require.False(t, recall(t, ledgerIn(h, 4, 2)).Memory.Lost)
 }
 
 func TestARecordFromAnotherBootIsUnsureUntilItsOperatorOrItsNodeSaysOtherwise(t *testing.T) {
 	h := home.Home(t.TempDir())
-	provider := ledgerIn(t, h, chain.ProviderID, 0)
+	provider := ledgerIn(h, chain.ProviderID, 0)
 	require.NoError(t, Begin(h, chain.ProviderID, ownKey.Public()))
 	for _, reassure := range []func(){
 		func() { require.NoError(t, provider.ConfirmMove()) },
@@ -76,41 +73,33 @@ func TestARecordFromAnotherBootIsUnsureUntilItsOperatorOrItsNodeSaysOtherwise(t 
 }
 
 func TestARecordThatNoSignerHasOpenedSinceACommandIsUnsureAfterAReboot(t *testing.T) {
-	if presentBoot() == "" {
-		t.Skip("this system does not name its boots")
-	}
+	boot, err := presentBoot()
+	require.NoError(t, err)
 	begin := func(l Ledger) error { return Begin(l.Home, chain.ProviderID, ownKey.Public()) }
 	for name, command := range map[string]func(Ledger) error{"init": begin, "moved": Ledger.ConfirmMove, "forget": Ledger.Forget} {
 		t.Run(name, func(t *testing.T) {
-			provider := ledgerIn(t, home.Home(t.TempDir()), chain.ProviderID, 0)
+			provider := ledgerIn(home.Home(t.TempDir()), chain.ProviderID, 0)
 			folder := Folder(provider.Home, chain.ProviderID)
 			require.NoError(t, os.Mkdir(provider.Home.Path("genesis"), 0o700))
 			require.NoError(t, command(provider))
-			require.False(t, signer.IsUnsure(folder, presentBoot()))
+			require.False(t, signer.IsUnsure(folder, boot))
 			require.True(t, signer.IsUnsure(folder, "next"))
 
 			require.NoError(t, change(provider.Home, chain.ProviderID, signer.Doubt))
 			require.NoError(t, begin(provider))
-			require.True(t, signer.IsUnsure(folder, presentBoot()), "a new key says nothing of an old record")
+			require.True(t, signer.IsUnsure(folder, boot), "a new key says nothing of an old record")
 		})
 	}
 }
 
-func TestARecordThatNamesNoBootIsUnsureUnlessItWasWrittenInThisOne(t *testing.T) {
-	if presentBoot() == "" {
-		t.Skip("this system does not name its boots")
-	}
-	provider := ledgerIn(t, home.Home(t.TempDir()), chain.ProviderID, 0)
+func TestARecordThatNamesNoBootIsUnsure(t *testing.T) {
+	boot, err := presentBoot()
+	require.NoError(t, err)
+	provider := ledgerIn(home.Home(t.TempDir()), chain.ProviderID, 0)
 	require.NoError(t, Begin(provider.Home, chain.ProviderID, ownKey.Public()))
 	vote(t, provider, chain.KindPrepare, 1, chain.Hash{1})
 	// Release 0.4.0 leaves no mark.
-	require.NoError(t, os.Remove(filepath.Join(Folder(provider.Home, chain.ProviderID), "boot-"+presentBoot())))
-	folder := Folder(provider.Home, chain.ProviderID)
-	require.False(t, signer.IsUnmarked(folder, presentBoot()), "an upgrade is no reboot")
-	require.False(t, provider.IsCopy())
-
-	require.NoError(t, os.Chtimes(filepath.Join(folder, "record"), time.Unix(1, 0), time.Unix(1, 0)))
-	require.True(t, signer.IsUnmarked(folder, presentBoot()))
+	require.NoError(t, os.Remove(filepath.Join(Folder(provider.Home, chain.ProviderID), "boot-"+boot)))
 	require.True(t, provider.IsCopy())
 	require.True(t, recall(t, provider).Standing.Lost)
 
@@ -120,10 +109,10 @@ func TestARecordThatNamesNoBootIsUnsureUnlessItWasWrittenInThisOne(t *testing.T)
 
 func TestAConsumerThatARolledBackSignerMayHaveRunBeginsUnsure(t *testing.T) {
 	h := home.Home(t.TempDir())
-	provider := ledgerIn(t, h, chain.ProviderID, 0)
+	provider := ledgerIn(h, chain.ProviderID, 0)
 	require.NoError(t, Begin(h, chain.ProviderID, ownKey.Public()))
 	beginsUnsure := func(id chain.LedgerID, launchedAt uint64) bool {
-		reply := recall(t, ledgerIn(t, h, id, launchedAt))
+		reply := recall(t, ledgerIn(h, id, launchedAt))
 		require.False(t, reply.Memory.Lost)
 		return reply.Standing.Lost
 	}

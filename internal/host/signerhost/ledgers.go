@@ -132,11 +132,7 @@ func (all *ledgers) tryToEnter(genesis *chain.Genesis) (_ *sitting, isEntered bo
 func (all *ledgers) open(l *ledger) (*sitting, error) {
 	name, keys := l.genesis.Name, all.keys.private()
 	log := all.log.With("ledger", name)
-	record, err := signed.Apart(all.home, l.genesis)
-	if err != nil {
-		return nil, err
-	}
-	opened, err := record.Open(signer.Config{Keys: keys, Retired: l.isRetired, Checkpoint: all.checkpoint, Liable: inquiry.Liable(all.home, log)})
+	opened, err := signed.Apart(all.home, l.genesis).Open(signer.Config{Keys: keys, Retired: l.isRetired, Checkpoint: all.checkpoint, Liable: inquiry.Liable(all.home, log)})
 	if err != nil {
 		return nil, err
 	}

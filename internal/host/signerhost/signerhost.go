@@ -23,6 +23,7 @@ import (
 	"harbor/internal/genesis/network"
 	"harbor/internal/host/home"
 	"harbor/internal/host/remotesigner"
+	"harbor/internal/host/signed"
 	"harbor/internal/sleep"
 )
 
@@ -64,6 +65,9 @@ func LockPath(h home.Home) string { return h.Path("run", "lock") }
 func Run(ctx context.Context, options Options) (err error) {
 	config, err := LoadConfig(options.Home)
 	if err != nil {
+		return err
+	}
+	if err := signed.Prepare(); err != nil {
 		return err
 	}
 	lock, err := home.Lock(LockPath(options.Home))

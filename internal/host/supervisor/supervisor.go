@@ -20,6 +20,7 @@ import (
 	"harbor/api"
 	"harbor/chain"
 	"harbor/internal/host/home"
+	"harbor/internal/host/signed"
 	"harbor/internal/host/signingkeys"
 	"harbor/internal/host/supervisor/diskwatch"
 	"harbor/internal/host/supervisor/restartplan"
@@ -106,6 +107,11 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	if err := config.checkKeys(options.Home); err != nil {
 		return err
+	}
+	if config.Signer == "" {
+		if err := signed.Prepare(); err != nil {
+			return err
+		}
 	}
 	lock, err := home.Lock(lockPath(options.Home))
 	if errors.Is(err, home.ErrLocked) {

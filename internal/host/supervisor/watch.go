@@ -26,9 +26,6 @@ func (s *supervisor) watch(ctx context.Context) {
 	for sleep.For(ctx, watchInterval) {
 		s.keys.Check(ctx)
 		s.provider.profile.Check()
-		for _, l := range s.fleet.all() {
-			s.setups.of(l).config.Signed(s.Home, l.genesis).NoteRules()
-		}
 		if err := refreshPublicHome(s.Home); err != nil && warnings.isDue("public", chain.ProviderID) {
 			s.Log.Warn("confined nodes cannot be given the newest profile", "cause", err)
 		}

@@ -44,7 +44,7 @@ func OpenDir(path string) (*Dir, error) {
 	if err := SyncDir(path); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	return &Dir{path: path, lock: lock, memoPath: sync.OnceValue(func() string { return memoPath(path) })}, nil
+	return &Dir{path: path, lock: lock, memoPath: sync.OnceValue(func() string { return claimMemo(path) })}, nil
 }
 
 // MakeDir is os.MkdirAll, but durable: flushed files are of no use in a folder that a crash undoes.
@@ -89,16 +89,17 @@ func (d *Dir) Open(name string) (File, error) {
 }
 
 // List returns the names of the files in order, without the lock and without folders.
-func (d *Dir) List() ([]string, error) { return listFiles(d.path) }
+func (d *Dir) List() ([]string, error) { return PeekNames(d.path) }
 
-func listFiles(folder string) ([]string, error) {
+// PeekNames is List for a folder that another process may have open.
+func PeekNames(folder string) ([]string, error) {
 	entries, err := os.ReadDir(folder)
 	if err != nil {
 		return nil, err
 	}
 	names := make([]string, 0, len(entries))
 	for _, entry := range entries {
-		if !entry.IsDir() && entry.Name() != lockName {
+		if !entry.IsDir() && entry.Name() != lockName && entry.Name() != sealName {
 			names = append(names, entry.Name())
 		}
 	}

@@ -27,7 +27,7 @@ func (l Loose) Open(name string) (File, error) {
 
 // List returns the names of the files in order.
 func (l Loose) List() ([]string, error) {
-	names, err := listFiles(string(l))
+	names, err := PeekNames(string(l))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

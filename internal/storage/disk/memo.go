@@ -2,8 +2,12 @@ package disk
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 )
 
@@ -38,9 +42,59 @@ func (d *Dir) Memo() []byte { return readMemo(d.memoPath()) }
 // SetMemo keeps it as the target of a symbolic link, which takes no page and is never seen half written.
 func (d *Dir) SetMemo(memo []byte) {
 	path := d.memoPath()
-	if _ = os.Remove(path); len(memo) > 0 {
-		_ = os.Symlink(base64.RawURLEncoding.EncodeToString(memo), path)
+	if path == "" {
+		return
 	}
+	draft, target := path+draftSuffix, base64.RawURLEncoding.EncodeToString(memo)
+	if os.Symlink(target, draft) != nil || os.Rename(draft, path) != nil {
+		_, _, _ = os.Remove(draft), os.Remove(path), os.Symlink(target, path)
+	}
+}
+
+const (
+	memoFolder  = "/dev/shm"
+	draftSuffix = ".new"
+	// claimInfix is followed by the number of a device. A link of that name leads to the memo's folder there.
+	claimInfix = ".on-"
+)
+
+// claimMemo is memoPath, and says whose memo that is, so that SweepMemos can tell when it is nobody's.
+func claimMemo(folder string) string {
+	path := memoPath(folder)
+	if whole, err := filepath.Abs(folder); err == nil && path != "" {
+		claim := path + claimInfix + deviceOf(whole)
+		_, _ = os.Remove(claim), os.Symlink(whole, claim) // Without it the memo stays until the next reboot.
+	}
+	return path
+}
+
+// SweepMemos removes this user's memos of folders that have been deleted. It spares those on a device that it does not
+// see, as in another container. A memo that is removed by mistake makes its signer unsure, and never too sure.
+func SweepMemos() {
+	claims, _ := filepath.Glob(fmt.Sprintf("%s/harbor-%d-*%s*", memoFolder, os.Geteuid(), claimInfix))
+	for _, claim := range claims {
+		memo, device, _ := strings.Cut(claim, claimInfix)
+		if folder, err := os.Readlink(claim); err == nil && deviceOf(folder) == device && isGone(folder, memo) {
+			_, _, _ = os.Remove(memo), os.Remove(memo+draftSuffix), os.Remove(claim)
+		}
+	}
+}
+
+func isGone(folder, memo string) bool {
+	_, err := os.Stat(folder)
+	present := memoPath(folder)
+	return errors.Is(err, fs.ErrNotExist) || present != "" && present != memo
+}
+
+// deviceOf names the device that a path is on, or would be on if it were made.
+func deviceOf(path string) string {
+	info, err := os.Stat(path)
+	if parent := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
+		return deviceOf(parent)
+	} else if err != nil {
+		return ""
+	}
+	return fmt.Sprint(info.Sys().(*syscall.Stat_t).Dev)
 }
 
 // memoPath goes by the folder's identity, since containers give different folders one path. Without one it is empty.
@@ -54,7 +108,7 @@ func memoPath(folder string) string {
 	if err != nil || stamp.Identity.Born == 0 {
 		return ""
 	}
-	return fmt.Sprintf("/dev/shm/harbor-%d-%x-%x", os.Geteuid(), stamp.Identity.Inode, stamp.Identity.Born)
+	return fmt.Sprintf("%s/harbor-%d-%x-%x", memoFolder, os.Geteuid(), stamp.Identity.Inode, stamp.Identity.Born)
 }
 
 // readMemo takes none that another user has made.

@@ -10,11 +10,17 @@ import (
 // unnoticed is the flag with which reading a file leaves its times alone.
 const unnoticed = unix.O_NOATIME
 
-func (f file) Stamp() (Stamp, error) {
+func (f file) Stamp() (Stamp, error) { return stampAt(int(f.Fd()), "", unix.AT_EMPTY_PATH, f.Name()) }
+
+func linkStamp(path string) (Stamp, error) {
+	return stampAt(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, path)
+}
+
+func stampAt(base int, path string, flags int, name string) (Stamp, error) {
 	var stat unix.Statx_t
 	const wanted = unix.STATX_INO | unix.STATX_BTIME | unix.STATX_MTIME | unix.STATX_CTIME | unix.STATX_NLINK | unix.STATX_ATIME
-	if err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, wanted, &stat); err != nil {
-		return Stamp{}, &fs.PathError{Op: "statx", Path: f.Name(), Err: err}
+	if err := unix.Statx(base, path, flags, wanted, &stat); err != nil {
+		return Stamp{}, &fs.PathError{Op: "statx", Path: name, Err: err}
 	}
 	timeOf := func(t unix.StatxTimestamp) time.Time { return time.Unix(t.Sec, int64(t.Nsec)) }
 	stamp := Stamp{Identity{Inode: stat.Ino}, timeOf(stat.Mtime), timeOf(stat.Ctime), uint64(stat.Nlink), timeOf(stat.Atime)}

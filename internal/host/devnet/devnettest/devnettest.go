@@ -15,6 +15,7 @@ import (
 
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
+	"harbor/internal/storage/disk"
 )
 
 // Build compiles main packages into a folder, each under its own name. A test under the race detector
@@ -49,6 +50,7 @@ func Main(m *testing.M, bin *string, packages ...string) {
 	}
 	*bin = folder
 	m.Run()
+	disk.SweepMemos()
 }
 
 // DownAtEnd stops a home's devnet, if one runs, when the test ends.
