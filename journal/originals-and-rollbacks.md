@@ -1,5 +1,7 @@
 # What an old home can still go by when its machine has not rebooted
 
+[A seal](sealed-records.md) has since replaced most of the first trace, and a missing memo now brings doubt.
+
 ## The problem
 
 [Rule R10](rebooted-validators.md) needs a reboot, and [R9](forgotten-votes.md) a witness. The original of a moved home has neither, and nor has a file system that was rolled back on a running machine. Both look like a plain restart.

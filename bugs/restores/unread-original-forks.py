@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two of four stopped homes on a relatime disk are moved file by file, and their originals are later started again.
 The copy is read through a read-only bind mount, as with `docker run -v home:/from:ro`. It needs a mount namespace of its own.
---flag     The copy is `tar --atime-preserve=system`, which opens files with O_NOATIME.
+--flag     The copy is `tar --atime-preserve=system`, which opens files with O_NOATIME. This no longer forks.
 --overwrite  The copy is a plain `cp -a`. A backup from the same moment is later put over the original by `cp -r`. This no longer forks.
 --restic   The copy is a backup and a restore by $RESTIC, with its defaults.
 --control  The copy is a plain `cp -a`."""

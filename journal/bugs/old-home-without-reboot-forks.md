@@ -8,15 +8,11 @@ Found by reading, and shown on real processes by independent testers (models). *
 
 **Fix.** The signer now [notices that its record was read, and keeps a memo outside the file system](../originals-and-rollbacks.md).
 
-**What is still open.** These leave neither trace:
-
-- The original of a home that was moved without a time of reading being kept: on a `noatime` mount, by a copy of the block device or a reflink, or on another system than Linux.
-- A file system that is rolled back while the memo is lost and the machine stays up, as under a new container.
-
-Applying R10 at every start would close both. We did not, since a ledger must survive two crashes while one validator is down.
+**Later.** [A seal, and doubt where nothing can watch](../sealed-records.md), closed most of what left neither trace: a reflink, a `noatime` mount, and a rollback under a new container.
+A copy through a read-only mount or of the block device [is still open](unread-original-forks.md).
 
 **What has no fix.** A snapshot that includes the machine's memory resumes a running signer. Compare it with a machine that was only frozen for that long: memory, disk, boot and clock are the same in both, and so are the
 answers of all who hold no later block. In the second story a ledger with one validator down must go on, so it forks in the first. Only [a signer elsewhere](../../docs/several-machines.md) avoids that.
 
 **Tests.** `TestTheOriginalOfACopiedRecordIsUnsure` uses the real disk. `TestAFileSystemThatIsRolledBackWithoutARebootIsACopy` uses a disk in memory with a real memo; no real file system was rolled back.
-`TestAFileSystemThatIsRolledBackUnderANewContainerIsDoubted` is expected to fail. On real processes, the originals of two moved homes now wait for the fourth validator.
+`TestAnotherProcessDoubtsARecordThatNothingHasWatched` covers a new container. On real processes, the originals of two moved homes now wait for the fourth validator.

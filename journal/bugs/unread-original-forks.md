@@ -14,4 +14,6 @@ That entry shows why no rule avoids both.
 Our first version allowed 5 s, and the script still forked, since it moves the homes and undoes that in less. The limit is now the second that a write already had to begin in. With `--overwrite`, the script then waited in three runs of three.
 A restore that also sets the times back looks just like a `chmod`, which [must not bring a wait](sound-homes-wait.md).
 
+**Later.** [A seal](../sealed-records.md) replaced that guess. It also shows `tar`, a backup program that reads links, and a restore that sets the times back. The read-only mount and a copy of the device remain.
+
 **Tests.** `TestAnOriginalThatABackupHasOverwrittenIsUnsure`. `bugs/run unread-original-forks` is expected to fail.
