@@ -26,8 +26,8 @@ type records struct {
 	alone func(context.Context, signed.Ledger, func(signed.Ledger) error) error
 	// newest returns the height of the last block that the validator would go on from.
 	newest func(context.Context, *chain.Genesis) (uint64, error)
-	// mayLackLedgers is for a remote signer, which knows a ledger only once a host has connected for it.
-	mayLackLedgers bool
+	// validator is empty for a remote signer, which knows a ledger only once a host has connected for it.
+	validator string
 }
 
 // A recordFinder takes the name of a devnet's validator, or none.
@@ -41,7 +41,7 @@ func (p *program) validatorsRecords(name string) (*records, error) {
 	if h.Signer != "" {
 		return nil, errors.New("this validator's records are with its remote signer; there, use `harbor signer moved` or `harbor signer abandon`")
 	}
-	return &records{h.Home, h.Ledgers, func(genesis *chain.Genesis) signed.Ledger { return h.Signed(h.Home, genesis) }, h.changeRecord, h.newestBlock, false}, nil
+	return &records{h.Home, h.Ledgers, func(genesis *chain.Genesis) signed.Ledger { return h.Signed(h.Home, genesis) }, h.changeRecord, h.newestBlock, h.Name}, nil
 }
 
 func (p *program) signersRecords(name string) (*records, error) {
@@ -58,7 +58,7 @@ func (p *program) signersRecords(name string) (*records, error) {
 		alone: func(_ context.Context, record signed.Ledger, change func(signed.Ledger) error) error {
 			return change(record)
 		},
-		newest: p.newestServed, mayLackLedgers: true,
+		newest: p.newestServed,
 	}, nil
 }
 
@@ -83,7 +83,7 @@ since their disks may have been rolled back. Run this command if yours was not.
 --forget is the last resort for a ledger that cannot go on otherwise, because its record is lost
 or its newest blocks are gone everywhere. The validator then signs there as if it never had.
 It refuses if another ledger has read a block that this validator lacks, or cannot be asked.
-So start the validator first, and forget the provider before any consumer.
+So start the validators first, and forget the provider before any consumer.
 If only the block that is being voted on is gone, "harbor ` + group + ` abandon" is safer.`,
 		Example: "  harbor " + group + " moved",
 		Args:    cobra.MaximumNArgs(1),

@@ -9,6 +9,7 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/host/signerhost"
 )
 
 // readers say how far other ledgers have read one, by their names. Those in unknown could not be asked.
@@ -31,8 +32,8 @@ func (p *program) readersOf(ctx context.Context, r *records, genesis *chain.Gene
 			return readers{}, err
 		}
 		var isListed bool
-		if others, isListed = consumersOf(ctx, c, known); !isListed && r.mayLackLedgers {
-			found.unknown = append(found.unknown, "any consumer that this signer has not met")
+		if others, isListed = consumersOf(ctx, c, known, r.answersFor(known)); !isListed {
+			found.unknown = append(found.unknown, "any consumer that this home has not met")
 		}
 	}
 	for _, other := range others {
@@ -45,8 +46,20 @@ func (p *program) readersOf(ctx context.Context, r *records, genesis *chain.Gene
 	return found, ctx.Err()
 }
 
+// answersFor names the home's validator if known has every ledger that it has signed on. Its node then need not run.
+func (r *records) answersFor(known []*chain.Genesis) []string {
+	recorded, err := signerhost.Recorded(r.Home)
+	isUnknown := func(record *chain.Genesis) bool {
+		return !slices.ContainsFunc(known, func(genesis *chain.Genesis) bool { return genesis.Ledger == record.Ledger })
+	}
+	if err != nil || r.validator == "" || slices.ContainsFunc(recorded, isUnknown) {
+		return nil
+	}
+	return []string{r.validator}
+}
+
 // consumersOf returns those that may be running. A home may lack some, and so may a provider that has lost blocks, so both count.
-func consumersOf(ctx context.Context, c *client.Client, known []*chain.Genesis) (consumers []*client.Ledger, isListed bool) {
+func consumersOf(ctx context.Context, c *client.Client, known []*chain.Genesis, answered []string) (consumers []*client.Ledger, isListed bool) {
 	// Only the newest ledger in a slot can be running.
 	newest := map[uint8]*chain.Genesis{}
 	for _, genesis := range known {
@@ -57,7 +70,7 @@ func consumersOf(ctx context.Context, c *client.Client, known []*chain.Genesis) 
 	for _, slot := range slices.Sorted(maps.Keys(newest)) {
 		consumers = append(consumers, c.Open(newest[slot].Name, newest[slot].Ledger, slot))
 	}
-	claimed, err := c.ClaimedConsumers(ctx)
+	claimed, err := c.ClaimedConsumers(ctx, answered...)
 	for _, other := range claimed {
 		if !slices.ContainsFunc(known, func(genesis *chain.Genesis) bool { return genesis.Ledger == other.Domain().Ledger }) {
 			consumers = append(consumers, other)
@@ -70,7 +83,7 @@ func heightReadBy(ctx context.Context, c *client.Client, reader *client.Ledger, 
 	// Nothing can be proven while the provider waits, if only for its stopped signer. A node that overstates only makes the command refuse.
 	height, err := reader.HeightRead(ctx, read)
 	if err != nil && reader.Domain().Ledger == chain.ProviderID {
-		// Its nodes may be of an older release, or have done with that consumer.
+		// Its nodes may have done with that consumer.
 		record, err := c.Record(ctx, read)
 		return record.ReportedHeight, err
 	}
@@ -131,7 +144,7 @@ func (p *program) checkAbandon(ctx context.Context, r *records, genesis *chain.G
 func (p *program) checkForget(ctx context.Context, r *records, genesis *chain.Genesis) error {
 	read, err := p.readersOf(ctx, r, genesis)
 	if err == nil && len(read.unknown) > 0 {
-		return fmt.Errorf("%s; start the validator, and try again once its nodes have run their blocks, or pass --force", read.doubt(genesis))
+		return fmt.Errorf("%s; try again once this validator and the others have started and run their blocks, or pass --force", read.doubt(genesis))
 	}
 	if err != nil || len(read.beyond(0)) == 0 {
 		return err

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"harbor/api/harborv1"
@@ -61,14 +62,16 @@ func (l *Ledger) HeightRead(ctx context.Context, other chain.LedgerID) (height u
 }
 
 // ClaimedConsumers returns each consumer that any node of the provider calls running or retiring. That is unproven, so it
-// works while the provider waits, and the profile learns nothing from it. It fails if no node that has run its log says.
-func (c *Client) ClaimedConsumers(ctx context.Context) (claimed []*Ledger, _ error) {
+// works while the provider waits, and the profile learns nothing from it. A node may have missed a launch, so it fails unless
+// validators with over two thirds of the power have run their logs and say. The provider could not go on with fewer.
+// The caller may answer for some validators, by name.
+func (c *Client) ClaimedConsumers(ctx context.Context, answered ...string) (claimed []*Ledger, _ error) {
 	type claim struct {
 		name string
 		Known
 	}
 	var mu sync.Mutex
-	var isSaid bool
+	answered = slices.Clone(answered)
 	seen, all := map[claim]bool{}, c.anyProvider.everywhere()
 	all.pool.AskAll(ctx, func(ctx context.Context, n *nodes.Node) {
 		m, err := all.pool.StatusFor(ctx, n, &harborv1.GetStatusRequest{ListConsumers: true})
@@ -77,7 +80,9 @@ func (c *Client) ClaimedConsumers(ctx context.Context) (claimed []*Ledger, _ err
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		isSaid = isSaid || m.Node.GetCaughtUp() || m.Height >= m.LogHeight
+		if m.Node.GetCaughtUp() || m.Height >= m.LogHeight {
+			answered = append(answered, m.Node.GetValidator())
+		}
 		for _, entry := range m.Consumers.Entries {
 			one := claim{entry.Name, Known{ID: chain.LedgerID(entry.LedgerId), Slot: uint8(entry.Slot)}}
 			if !seen[one] && entry.Slot < chain.MaxLedgers && chain.CheckName(entry.Name) == nil {
@@ -86,8 +91,15 @@ func (c *Client) ClaimedConsumers(ctx context.Context) (claimed []*Ledger, _ err
 			}
 		}
 	})
-	if !isSaid {
-		return claimed, errors.New("no node of the provider lists its consumers")
+	var power uint64
+	set := c.Profile().Checkpoint.Set
+	for _, member := range set.Members() {
+		if slices.Contains(answered, member.Name) {
+			power += member.Power
+		}
+	}
+	if !set.IsQuorum(power) {
+		return claimed, errors.New("too few of the provider's validators list its consumers")
 	}
 	return claimed, nil
 }

@@ -16,7 +16,6 @@ import (
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/signed"
 	"harbor/internal/host/supervisor"
-	"harbor/internal/knownbug"
 )
 
 // sh runs a line of the system's shell in the user's folder.
@@ -138,8 +137,27 @@ func TestAValidatorThatMissedALaunchDoesNotForgetTheProviderWhileNobodyAnswers(t
 	s.run("harbor devnet down")
 	s.refused("harbor validator moved --forget provider", "quill cannot be asked")
 	require.NoError(t, os.Remove(devnet.ValidatorHome(s.home, "v0").Path("genesis", "1.json")))
-	_, err := s.try("harbor validator moved --forget provider")
-	knownbug.Expect(t, "forget-skips-unmet-consumer", func(t require.TestingT) { require.ErrorContains(t, err, "cannot be asked") })
+	s.refused("harbor validator moved --forget provider", "has not met cannot be asked")
+}
+
+func TestARunningValidatorThatMissedALaunchDoesNotGoByItsOwnListOfConsumers(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 4 --consumers 0 --set block_interval=200ms --detach")
+	s.run("harbor validator hold v3")
+	s.run("harbor consumer launch late --app payments --from alice --fund alice=100")
+	s.run("harbor transfer send --ledger provider --to-ledger late --from alice --to bob --amount 5 --wait")
+	for _, name := range []string{"v0", "v1", "v2"} {
+		s.run("harbor validator hold " + name)
+	}
+	s.run("harbor validator release v3")
+	v3 := devnet.ValidatorHome(s.home, "v3")
+	require.NoFileExists(t, v3.GenesisPath(1))
+	eventually(t, "its node has run its log", func() bool {
+		report := s.status("v3").Nodes[0].Report
+		return report != nil && report.Height > 0
+	})
+	s.refused("harbor validator moved v3 --forget provider", "has not met cannot be asked")
+	s.refused(fmt.Sprint("harbor validator abandon provider ", signed.Inspect(v3, chain.ProviderID).Position.Height, " v3"), "has not met cannot be asked")
 }
 
 func TestTwoHomesThatAreRestoredInPlaceDoNotOutvoteASavedBlock(t *testing.T) {

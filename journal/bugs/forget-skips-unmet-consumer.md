@@ -1,6 +1,4 @@
-# A validator that missed a launch forgets the provider without asking that consumer
-
-**Open.**
+# A validator that missed a launch forgot the provider without asking that consumer
 
 **Found by.** An independent tester (a model), on real processes.
 
@@ -12,8 +10,13 @@ If the validator runs, its own node answers from its old state, and that empty l
 
 **Tried.** One line made every home refuse when no node gives a list. The stopped validator then refused, but the running one still went ahead, in one run of each. The refusal tells the operator to start the validator, which leads straight to that case. So the change was dropped.
 
-**Not tried.** Count a list only from a node that has caught up, or from enough of the power. `--forget` is for a provider that waits, whose nodes may never count as caught up. That rule would need exceptions, as for founders without a block, and there was no time to test them.
+**Fix.** The list counts only once validators with over two thirds of the power have given it, from nodes that have run their logs. A consumer that has made a block was run by over two thirds, so one of those has met it.
+This needs no node to have caught up, which a waiting provider's never do. And it asks for nothing that the repair does not need anyway, since the provider cannot go on with fewer.
 
-**Until then.** Before you give up the provider's blocks, ask the other operators whether a consumer was launched that `validator status` does not list.
+**Our first version** counted only nodes, and two older tests failed: a network's only validator could no longer give up a block while its own node was held. A home now answers for its own validator, if it has the genesis of every ledger that it has a record for. A remote signer's home never does.
 
-**Test.** `TestAValidatorThatMissedALaunchDoesNotForgetTheProviderWhileNobodyAnswers` is expected to fail. It covers the stopped validator only, so a fix needs a test of the running one too.
+**Cost.** If validators with a third of the power publish no API that the profile knows, `--forget provider` and `abandon provider` take `--force`. The power is that of the profile's checkpoint.
+
+**What it cannot see.** A launch that every one of those validators has missed or lost, as after most were restored from older backups.
+
+**Tests.** `TestAValidatorThatMissedALaunchDoesNotForgetTheProviderWhileNobodyAnswers` and `TestARunningValidatorThatMissedALaunchDoesNotGoByItsOwnListOfConsumers` failed without the fix.
