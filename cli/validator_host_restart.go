@@ -3,12 +3,12 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"harbor/internal/host/supervisor"
+	"harbor/internal/p2p/peer"
 )
 
 // supervisorPatience is how long a supervisor may take to stop its nodes and start again.
@@ -20,11 +20,7 @@ func (p *program) restartCommand() *cobra.Command {
 	var command *cobra.Command
 	command = p.controlCommand("restart", "Restart the nodes on the installed program and validator.toml", "",
 		func(control supervisor.Control, ctx context.Context, ledgers ...string) (err error) {
-			if !cancel && len(ledgers) == 0 {
-				err = control.CheckPrograms(ctx, p.build().Build)
-			}
 			switch {
-			case err != nil:
 			case cancel:
 				_, err = control.RestartAt(ctx, time.Time{})
 			case at == "now":
@@ -71,15 +67,14 @@ func rollAll(ctx context.Context, control supervisor.Control) error {
 }
 
 // isLatecomer reports whether the provider may have left a supervisor's release behind. That supervisor would wait in vain
-// for ledgers whose launch it cannot read.
+// for ledgers whose launch it cannot read. With other peer links it is replaced only at a time that its operator names.
 func isLatecomer(status *supervisor.Status) bool {
-	return status.Version != release && status.Nodes[0].Report == nil && mayBeReplaced(status)
+	return status.Version != release && status.Links == peer.Version && status.Nodes[0].Report == nil && !status.Nodes[0].Held && mayBeReplaced(status)
 }
 
-// mayBeReplaced is false if a planned restart does that in its own time. And a supervisor of 0.4 does not pass its holds on.
+// mayBeReplaced is false if a planned restart does that in its own time.
 func mayBeReplaced(status *supervisor.Status) bool {
-	planned := status.Restart != nil && status.Restart.Failure == ""
-	return !planned && !slices.ContainsFunc(status.AllNodes(), func(n supervisor.Node) bool { return n.Held })
+	return status.Restart == nil || status.Restart.Failure != ""
 }
 
 func planRestart(ctx context.Context, control supervisor.Control, text string) error {

@@ -193,6 +193,7 @@ func TestALedgerOfModulesLivesOnWithoutItsBuilder(t *testing.T) {
 		player.run("tx call add 1 --from bob --ledger " + ledger)
 		require.EqualValues(t, want, player.total(ledger))
 		sh.awaitConfined("v1", ledger)
+		require.Zero(t, sh.nodeOf("v1", ledger).Crashes, "a restart into confinement is no crash")
 	}
 	require.Equal(t, sh.json("keys show alice")["address"], player.json("query founder --ledger game")["answer"])
 	height := player.json("balance bob --ledger game")["height"].(float64)

@@ -95,7 +95,6 @@ func (l *Line) connect() {
 	defer l.mu.Unlock()
 	if l.trouble = err; err == nil {
 		l.conn = signerconn.NewClient(response.Body.(io.ReadWriteCloser))
-		l.conn.SendsReach = response.Header.Get(TakesReach) != ""
 	}
 }
 

@@ -28,9 +28,6 @@ const (
 // Upgrade names the protocol of a node's calls.
 var Upgrade = fmt.Sprint("harbor-signer/", signerconn.Version)
 
-// TakesReach is the header by which a signer that switches to Upgrade says that it can read a shift.Reach.
-const TakesReach = "Harbor-Takes-Reach"
-
 // A Claim is what a signing key is to serve.
 type Claim struct {
 	Network   chain.Hash    `json:"network"`

@@ -118,8 +118,8 @@ func (s *server) serveShifts(w http.ResponseWriter, r *http.Request, c caller) e
 	line := hostLine{Place: sitting.Join(c.name, offer.Standby), sitting: sitting, conn: conn, permit: permit}
 	defer line.Leave()
 	line.keepAlive()
-	const switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: yes\r\n\r\n"
-	if _, err := fmt.Fprintf(conn, switching, remotesigner.Upgrade, remotesigner.TakesReach); err != nil {
+	const switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n"
+	if _, err := fmt.Fprintf(conn, switching, remotesigner.Upgrade); err != nil {
 		return conn.Close()
 	}
 	log := s.Log.With("ledger", genesis.Name, "host", c.name)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -20,9 +19,6 @@ import (
 
 // ErrNotRunning means that no supervisor runs in a home.
 var ErrNotRunning = errors.New("is not running; start it with `harbor validator run`")
-
-// ErrUnknownOrder means that the supervisor is of an older release than the order.
-var ErrUnknownOrder = errors.New("the running supervisor knows no order")
 
 // A Node is one ledger's process.
 type Node struct {
@@ -103,8 +99,8 @@ type Status struct {
 	PID     int       `json:"pid"`
 	Started time.Time `json:"started,omitzero"`
 	Version string    `json:"version,omitempty"`
-	// Signer is that of the supervisor's Build.
-	Signer int `json:"signer,omitempty"`
+	// Links is that of the supervisor's Build. One of 0.5.0 does not say.
+	Links int `json:"links,omitempty"`
 	// Outdated means that the nodes have been restarted on another build than the supervisor's.
 	Outdated bool              `json:"outdated,omitempty"`
 	Restart  *restartplan.Plan `json:"restart,omitempty"`
@@ -203,7 +199,7 @@ func (c Control) Hold(ctx context.Context, ledgers ...string) error {
 // HoldDuring keeps a node down while work runs, and then releases it. The hold also ends with this process's connection,
 // so a command that is killed leaves none. An operator's hold that comes meanwhile stays.
 func (c Control) HoldDuring(ctx context.Context, ledger string, work func() error) error {
-	// Hanging up alone would not wait for the node's start, nor move a supervisor of 0.4.
+	// Hanging up alone would not wait for the node's start.
 	release := sync.OnceValue(func() error {
 		return c.order(context.WithoutCancel(ctx), "release", controlRequest{Ledgers: []string{ledger}, Await: true, Brief: true})
 	})
@@ -296,9 +292,6 @@ func (c Control) exchangeAnd(ctx context.Context, verb string, request controlRe
 	defer func() { _ = response.Body.Close() }() // It has only been read.
 	if err := json.NewDecoder(response.Body).Decode(&reply); err != nil {
 		return reply, fmt.Errorf("the supervisor in %s gave no answer (%w); see its log", c.Home, err)
-	}
-	if rest, unknown := strings.CutPrefix(reply.Error, ErrUnknownOrder.Error()); unknown {
-		return reply, fmt.Errorf("%w%s", ErrUnknownOrder, rest)
 	}
 	if reply.Status == nil {
 		return reply, errors.New(reply.Error)

@@ -159,6 +159,6 @@ func (s *supervisor) obey(ctx context.Context, verb string, request controlReque
 		s.fleet.block(ctx, chosen, request.Keys, len(request.Ledgers) == 0)
 		return nil
 	default:
-		return fmt.Errorf("%w %q; restart it with this program", ErrUnknownOrder, verb)
+		return fmt.Errorf("the running supervisor knows no order %q; restart it with this program", verb)
 	}
 }

@@ -40,12 +40,12 @@ type Build struct {
 	Version string `json:"version"`
 	Commit  string `json:"commit,omitempty"`
 	Rules   uint32 `json:"rules"`
-	// Links is the version of the links between nodes. Programs before 0.2.0 do not say.
+	// Links is the version of the links between nodes.
 	Links        int               `json:"links,omitempty"`
 	Applications map[string]uint32 `json:"applications"`
 	// Refused says why the program cannot run each other application that it holds.
 	Refused map[string]string `json:"refused_applications,omitempty"`
-	// Signer is the version of the connection between a node and its signer. Programs before 0.4.0 have none.
+	// Signer is the version of the connection between a node and its signer.
 	Signer int `json:"signer,omitempty"`
 }
 
@@ -107,7 +107,7 @@ func (c *Config) ifNames(genesis *chain.Genesis) *Config {
 	return nil
 }
 
-// checkRules keeps a program from a ledger that has moved past it. Release 0.2.0 would delete that ledger's snapshots.
+// checkRules keeps a program from a ledger that has moved past it.
 func (p program) checkRules(ledger string, reached uint32) error {
 	if reached > max(p.Rules, chain.FirstRules) {
 		return fmt.Errorf("%s lacks version %d of Harbor's rules, which %s is on; install a newer program", p.path, reached, ledger)

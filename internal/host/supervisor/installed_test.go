@@ -34,25 +34,6 @@ func TestAHostIsJudgedByTheProgramThatItWouldRun(t *testing.T) {
 	require.ErrorContains(t, check("auction", 1, 1), "cannot use the supervisor's signer")
 }
 
-func TestAProgramWithASignerDoesNotSuitASupervisorWithout(t *testing.T) {
-	require.Error(t, program{Build: Build{Signer: 1}}.checkSignerOf(Build{}))
-	require.NoError(t, program{}.checkSignerOf(Build{}))
-}
-
-func TestAnUpgradeFromBeforeConfinementSparesANodeWhoseProgramWouldNotRun(t *testing.T) {
-	h, genesis := home.Home(t.TempDir()), &chain.Genesis{Name: "quill", Slot: 1}
-	genesis.Ledger, genesis.Terms.Application = 1, "auction"
-	require.NoError(t, h.SaveGenesis(genesis))
-	config := &Config{Programs: map[string]string{"auction": h.Path("gone")}}
-	require.ErrorContains(t, checkNamedPrograms(t.Context(), h, config, []Node{{LedgerID: 1, PID: 7}}, Build{}), "nothing was restarted")
-	require.NoError(t, checkNamedPrograms(t.Context(), h, config, []Node{{LedgerID: 1}}, Build{}), "a node that is down has nothing to lose")
-}
-
-func TestASupervisorThatNamesNoRulesIsTakenForOneOfVersion5(t *testing.T) {
-	require.Equal(t, chain.ProvenRules, new(order).hostRules())
-	require.Equal(t, chain.GuardedRules, (&order{Rules: chain.GuardedRules}).hostRules())
-}
-
 // frozen stands in for a supervisor that takes a connection and never answers.
 type frozen struct{}
 

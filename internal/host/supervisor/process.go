@@ -46,15 +46,12 @@ type order struct {
 	Home home.Home `json:"home,omitempty"`
 	// LastState, in the first order, is the root of the published state from which to serve an ended ledger without its application.
 	LastState chain.Hash `json:"last_state,omitzero"`
-	// Signs, in the first order, means that the supervisor serves a signer. One of 0.3 does not, while it rolls its nodes to this release.
-	Signs bool `json:"signs,omitempty"`
-	// TakesReach means that it can read a shift.Reach. One of 0.4 cannot.
+	// Signs and TakesReach are set in the first order for a builder's program of 0.5.0, which needs them to use the signer.
+	Signs      bool `json:"signs,omitempty"`
 	TakesReach bool `json:"takes_reach,omitempty"`
-	// Rules, in the first order, is the newest version that the supervisor's relay and signer know. One of 0.4 does not say.
+	// Rules, in the first order, is the newest version that the supervisor's relay and signer know.
 	Rules uint32 `json:"rules,omitempty"`
 }
-
-func (o *order) hostRules() uint32 { return cmp.Or(o.Rules, chain.ProvenRules) }
 
 func (o *order) retirement() *node.Retirement {
 	if !o.Retired {
@@ -76,8 +73,10 @@ type notice struct {
 	// LacksState means that the cause is its first state, which the supervisor can fetch.
 	LacksState bool `json:"lacks_state,omitempty"`
 	// Outdated means that the ledger has moved past the node's program.
-	Outdated bool    `json:"outdated,omitempty"`
-	Answer   *answer `json:"answer,omitempty"`
+	Outdated bool `json:"outdated,omitempty"`
+	// NeedsConfinement means that the ledger is moving to a module, which this run of the node may not load.
+	NeedsConfinement bool    `json:"needs_confinement,omitempty"`
+	Answer           *answer `json:"answer,omitempty"`
 }
 
 // A process is the supervisor's view of one run of a node.
@@ -93,6 +92,8 @@ type process struct {
 	unsent sleep.Bell
 	// used holds the bits of the node's newest Uses.
 	used atomic.Uint64
+	// isHandingOver means that the node ends so as to start again in confinement, which is no crash.
+	isHandingOver atomic.Bool
 	// silentSince is when the node was first asked in vain for a report, or nil if it has given one since.
 	silentSince atomic.Pointer[time.Time]
 

@@ -17,7 +17,6 @@ import (
 )
 
 // A Placement is a host's part in a validator that has a remote signer, and so may have several hosts.
-// A file without one can still be read by release 0.3.
 type Placement struct {
 	Signer  remotesigner.Address `toml:"signer,omitempty" comment:"The remote signer, as ID@host:port."`
 	Standby bool                 `toml:"standby,omitempty" comment:"Sign on a ledger only while no other host can."`

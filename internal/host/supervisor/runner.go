@@ -221,7 +221,12 @@ func (r *runner) mind(p *process) {
 	cause := p.cause()
 	r.acting.Lock()
 	defer r.acting.Unlock()
-	if r.state().process == p {
+	switch {
+	case r.state().process != p:
+	case p.isHandingOver.Load():
+		r.log.Info(cause)
+		_ = r.start() // A failure is logged, and tried again.
+	default:
 		r.crashed(cause, time.Since(p.started))
 	}
 }

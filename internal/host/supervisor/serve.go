@@ -28,7 +28,10 @@ func (s Site) ServeSupervised() error {
 	}
 	if err = s.serve(parent); err != nil {
 		// If the supervisor has gone, only the log is left.
-		_ = parent.Send(notice{Failure: err.Error(), LacksState: errors.Is(err, upkeep.ErrFirstState), Outdated: errors.Is(err, rules.ErrUnsupportedVersion)})
+		_ = parent.Send(notice{
+			Failure: err.Error(), LacksState: errors.Is(err, upkeep.ErrFirstState),
+			Outdated: errors.Is(err, rules.ErrUnsupportedVersion), NeedsConfinement: errors.Is(err, node.ErrNotConfined),
+		})
 	}
 	return err
 }
@@ -54,15 +57,13 @@ func (s Site) serve(parent *child.Link) error {
 	if standsIn && first.Reached > 0 {
 		config.LastState = publishedPath(s.Home, first.LastState)
 	}
-	if first.Signs {
-		if err := connectToSigner(&config, &first); err != nil {
-			return err
-		}
+	if err := connectToSigner(&config, &first); err != nil {
+		return err
 	}
 	s.guardModules(&config, &first)
 	cores := newCoreShare()
 	config.Blocked, config.Cores, config.Retired = first.Blocked, cores.grant, first.retirement()
-	config.HostRules = first.hostRules()
+	config.HostRules = first.Rules
 	running, err := s.Start(config)
 	if err != nil {
 		return err

@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"context"
 	"fmt"
 	"net"
 
@@ -79,7 +78,6 @@ func connectToSigner(config *node.Config, first *order) error {
 		return fmt.Errorf("the signer cannot be reached: %w", err)
 	}
 	if client := signerconn.NewClient(conn); first.Config.Signer != "" {
-		client.SendsReach = first.TakesReach
 		config.OpenSigner, config.Shared = nil, client
 	} else {
 		config.OpenSigner = func(func() bool) (node.Signer, error) { return client, nil }
@@ -93,51 +91,13 @@ func (c *Config) Signed(h home.Home, genesis *chain.Genesis) signed.Ledger {
 	return signed.Ledger{Home: h, Genesis: genesis, Data: c.Node(h, genesis).Dir, ProviderData: providers.Dir}
 }
 
-// checkSigner refuses a program whose nodes could not use this supervisor's signer. One from before 0.4.0 would read the keys, and
-// sign behind its back.
+// checkSigner refuses a program whose nodes could not use this supervisor's signer.
 func (p program) checkSigner() error { return p.checkSignerOf(Build{Signer: signerconn.Version}) }
 
 func (p program) checkSignerOf(supervisor Build) error {
 	if p.Signer != supervisor.Signer {
 		return fmt.Errorf("%s was built with another release of Harbor (%s), so its nodes cannot use the supervisor's signer; "+
 			"install one that is built with the supervisor's release", p.path, p.Version)
-	}
-	return nil
-}
-
-// CheckPrograms returns what would keep a builder's program that runs now from running under a supervisor of some build. A
-// supervisor of 0.3 cannot tell, and would hand over to one that refuses to start that program.
-func (c Control) CheckPrograms(ctx context.Context, next Build) error {
-	config, err := LoadConfig(c.Home)
-	if err != nil {
-		return err
-	}
-	status, err := c.call(ctx, "nodes", controlRequest{})
-	if err != nil || status.Signer != 0 {
-		return err
-	}
-	return checkNamedPrograms(ctx, c.Home, config, status.Nodes, next)
-}
-
-func checkNamedPrograms(ctx context.Context, h home.Home, config *Config, nodes []Node, next Build) error {
-	for _, node := range nodes {
-		genesis, unread := h.Genesis(node.LedgerID)
-		if unread != nil || node.Retired || config.ifNames(genesis) == nil {
-			continue
-		}
-		path := followLinks(config.Programs[genesis.Terms.Application])
-		build, err := askBuild(ctx, h, config, path)
-		switch {
-		case err == nil:
-			err = program{path, build}.checkSignerOf(next)
-		case node.PID == 0:
-			continue // It has nothing to lose.
-		default:
-			err = fmt.Errorf("%w; if it needs a setting of confinement, stop the validator, add that, and start it", err)
-		}
-		if err != nil {
-			return fmt.Errorf("nothing was restarted, since the node of %s would not start again: %w", node.Ledger, err)
-		}
 	}
 	return nil
 }

@@ -77,6 +77,11 @@ func (s *starter) spawn(l *ledger, blocked []chain.PublicKey) (*process, error) 
 	if s.JSON {
 		args = append(args, "--json")
 	}
+	isConfined, standsIn := s.mustConfine(config, genesis), lastState != chain.Hash{}
+	if standsIn {
+		// A stand-in runs no builder's program, but reads a folder that one may have written.
+		isConfined = !config.Unconfined && config.checkConfinement(s.Home) == nil
+	}
 	p := &process{domain: genesis.Domain, api: api.Dial(s.fleet.http, config.Node(s.Home, genesis).API)}
 	p.onNotice = func(n notice) {
 		if n.Changed {
@@ -94,6 +99,10 @@ func (s *starter) spawn(l *ledger, blocked []chain.PublicKey) (*process, error) 
 		if n.Outdated {
 			s.fleet.stopSparing(l) // What it was kept on can never run again.
 		}
+		// The next run will be confined, so no node can escape the delay after a crash twice.
+		if n.NeedsConfinement && !isConfined && !standsIn && s.mustConfine(config, genesis) {
+			p.isHandingOver.Store(true)
+		}
 	}
 	command := child.Command{Program: program.path, Args: args, Env: withoutSecrets(validatorTuning()), TimerSlack: TimerSlack(usualNodes), Output: s.Output}
 	first := order{Config: config, Ledger: genesis.Ledger, Blocked: blocked, Signs: true, TakesReach: true, Rules: s.Build.Rules, LastState: lastState}
@@ -103,11 +112,6 @@ func (s *starter) spawn(l *ledger, blocked []chain.PublicKey) (*process, error) 
 	service, err := l.signerService(Site{Home: s.Home, Log: s.Log}, config, s.keys)
 	if err != nil {
 		return nil, err
-	}
-	isConfined := s.mustConfine(config, genesis)
-	if lastState != (chain.Hash{}) {
-		// A stand-in runs no builder's program, but reads a folder that one may have written.
-		isConfined = !config.Unconfined && config.checkConfinement(s.Home) == nil
 	}
 	if isConfined {
 		if err := s.confine(&command, &first, genesis); err != nil {

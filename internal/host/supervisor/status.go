@@ -32,7 +32,7 @@ func (state runnerState) describe(node *Node) {
 
 func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	config := s.setups.config.Load()
-	status := &Status{Validator: config.Name, PID: os.Getpid(), Signer: s.Build.Signer, Launches: []Launch{}}
+	status := &Status{Validator: config.Name, PID: os.Getpid(), Links: s.Build.Links, Launches: []Launch{}}
 	status.Started, status.Version, status.Restart = s.started, s.Build.Version, s.restart.Plan()
 	nodes := s.setups.program.Load()
 	status.Outdated = nodes.Version != s.Build.Version || nodes.Commit != s.Build.Commit

@@ -13,9 +13,6 @@ import (
 
 // A Client is the node's end of a connection: a signer.Session, or a shift.Line.
 type Client struct {
-	// SendsReach may be set before the first call, if the other end has said that it takes one. Release 0.4.0 would hang up.
-	SendsReach bool
-
 	frames  *framer
 	free    chan uint8
 	replies [slots]chan []byte
@@ -63,11 +60,7 @@ func (c *Client) Do(request *signer.Request) (*signer.Reply, error) {
 
 // Call is Do for a connection at whose other end ServeShifts runs.
 func (c *Client) Call(call *shift.Call) (*shift.Answer, error) {
-	sent := *call
-	if !c.SendsReach {
-		sent.Reach = shift.Reach{}
-	}
-	body := codec.Encode(&sent)
+	body := codec.Encode(call)
 	if len(body) > maxBodyBytes {
 		return &shift.Answer{Shift: call.Shift, Reply: tooLarge(body)}, nil
 	}
