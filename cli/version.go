@@ -17,7 +17,7 @@ import (
 )
 
 // release is the newest entry of CHANGELOG.md. The Makefile reads it from here.
-const release = "0.5.0"
+const release = "0.6.0"
 
 // A build is what this program can run. A supervisor reads it from each program that it is given.
 type build struct {
