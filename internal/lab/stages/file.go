@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	fileName     = "harbor-lab traces 1"
+	fileName     = "harbor-lab traces 2"
 	maxFileBytes = 1 << 30
 )
 
@@ -22,6 +22,7 @@ const (
 type packed struct {
 	Node
 	Leaders []string `json:"leaders"`
+	Bounds  []string `json:"bounds"`
 	// Heights and Stamps are each less the one before.
 	Heights []int64 `json:"heights"`
 	Stamps  []int64 `json:"stamps"`
@@ -35,7 +36,7 @@ func pack(node Node) packed {
 	p := packed{Node: node, Stages: map[string][]*int64{}}
 	var last trace.Block
 	for _, b := range node.Blocks {
-		p.Leaders = append(p.Leaders, b.Leader)
+		p.Leaders, p.Bounds = append(p.Leaders, b.Leader), append(p.Bounds, b.Bound)
 		p.Heights, p.Stamps = append(p.Heights, int64(b.Height-last.Height)), append(p.Stamps, int64(b.Stamp-last.Stamp))
 		for i, count := range [...]int{int(b.Round), b.Txs, b.Parts, b.LateTxs, b.Pulls} {
 			p.Counts[i] = append(p.Counts[i], count)
@@ -54,7 +55,7 @@ func pack(node Node) packed {
 
 func (p *packed) unpack() (Node, error) {
 	node, count := p.Node, len(p.Heights)
-	even := len(p.Leaders) == count && len(p.Stamps) == count
+	even := len(p.Leaders) == count && len(p.Bounds) == count && len(p.Stamps) == count
 	for _, column := range p.Counts {
 		even = even && len(column) == count
 	}
@@ -67,7 +68,7 @@ func (p *packed) unpack() (Node, error) {
 	var last trace.Block
 	for i := range count {
 		b := trace.Block{
-			Height: last.Height + uint64(p.Heights[i]), Stamp: last.Stamp + chain.Time(p.Stamps[i]), Leader: p.Leaders[i],
+			Height: last.Height + uint64(p.Heights[i]), Stamp: last.Stamp + chain.Time(p.Stamps[i]), Leader: p.Leaders[i], Bound: p.Bounds[i],
 			Round: uint32(p.Counts[0][i]), Txs: p.Counts[1][i], Parts: p.Counts[2][i], LateTxs: p.Counts[3][i], Pulls: p.Counts[4][i],
 		}
 		for _, s := range everyStage {
