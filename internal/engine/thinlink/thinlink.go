@@ -92,7 +92,14 @@ func (l *Link) OnFetched() {
 
 // IsThin reports whether the node takes its link for thin. It then asks for blocks only by height, within a budget of bytes.
 // Quick blocks come too fast for that: the parts that a node holds for later heights would cover no wait.
-func (l *Link) IsThin(h *height.Height) bool { return h.Turn < l.thinUntil && l.Pace.Gap() == 0 }
+func (l *Link) IsThin(h *height.Height) bool {
+	return h.Turn < l.thinUntil && l.Pace.Gap() == 0 && !l.isCutOff(h)
+}
+
+// isCutOff reports whether no part of the round's block can be on its way. Such a node is late too, but would wait in vain.
+func (l *Link) isCutOff(h *height.Height) bool {
+	return !h.Leads() && len(l.Peers.At(h.Leader())) == 0 && len(l.Rider.Carriers()) == 0
+}
 
 // Weigh renews the node's belief in a thin link while blocks are late. It ends it on any sign against it:
 // news of later blocks is on time, a round may have been lost for want of this node's vote, or the height does not end.
