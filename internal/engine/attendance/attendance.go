@@ -151,6 +151,10 @@ func (r *Register) OnLateCommit(h *height.Height, signer *chain.Validator) {
 // of h may have nothing left to lose.
 func (r *Register) MayAttend(h *height.Height, doubted bool) bool {
 	isAwaited := (h.Turn%longWaitEvery == 0 && h.NetworkHeight <= h.Number+1 || !h.MissesTurn()) && !doubted
+	// A slow disk that is always one flush behind would be too late for the wait at the next height.
+	if (h.Turn+1)%longWaitEvery == 0 && r.lateness.arrears >= longWaitEvery && r.Seat.Pen.IsBusy() {
+		return false
+	}
 	return (!h.Behind || isAwaited) && !h.IsQuick(h.Final().Block) && r.Seat.Holds(h) && r.Seat.MaySign(h)
 }
 

@@ -158,6 +158,9 @@ func (p *Pen) IsUnderWay(statement chain.Statement) bool {
 	return holds(p.running) || slices.ContainsFunc(p.orders, holds)
 }
 
+// IsBusy reports whether a new vote would wait behind another request.
+func (p *Pen) IsBusy() bool { return p.running != nil }
+
 // Advance sends what has been asked for in this turn, unless an earlier request is under way.
 func (p *Pen) Advance() {
 	p.answers.advance()

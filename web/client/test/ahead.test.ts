@@ -7,15 +7,16 @@ import { encodeResult } from "../src/chain/result.js";
 import { Key } from "../src/index.js";
 import { EventReader } from "../src/ledger/events.js";
 import type { Catalog, Entry } from "../src/standing/catalog.js";
+import { headerAfter } from "./places.js";
 
 const [shop, other] = [Key.generate().address, Key.generate().address];
 
 /** Reads the first of 41 blocks. Each of the others pays these accounts, in a transaction each. */
 async function readFirst(payees: string[], signal?: AbortSignal) {
   const paying = (to: string) => encodeResult({ id: "00".repeat(32), events: [{ kind: "transfer", to, amount: 1 }] });
-  const payout = { header: { height: 1, tx_count: 0 }, results: [paying(shop)] };
+  const payout = { header: headerAfter(undefined, "v0"), results: [paying(shop)] };
   const later = Array.from({ length: 40 }, (_, index) => ({
-    header: { height: index + 2, tx_count: payees.length },
+    header: { ...payout.header, height: index + 2, tx_count: payees.length },
     results: payees.map(paying),
   }));
   const calls: (AbortSignal | undefined)[] = [];

@@ -1,19 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Header, hashHeader } from "../src/chain/header.js";
+import type { Header } from "../src/chain/header.js";
 import { EventReader } from "../src/ledger/events.js";
 import type { Catalog, Entry } from "../src/standing/catalog.js";
-import { placeOf } from "./places.js";
-
-const zero = "00".repeat(32);
-
-function headerAfter(parent: Header | undefined, leader: string): Header {
-  const hashes = { network: zero, body: zero, results: zero, state: zero, signers: zero, next_signers: zero };
-  const counts = { version: 1, ledger_id: 1, tx_count: 0, provider_height: 0, next_provider_height: 0 };
-  const place = { height: (parent?.height ?? 0) + 1, parent: parent ? hashHeader(parent) : zero };
-  const rest = { leader, time: "2027-01-01T00:00:00.000Z", matured_through: 0, log: { length: 0, hash: zero } };
-  return { ...hashes, ...counts, ...place, ...rest };
-}
+import { headerAfter, placeOf } from "./places.js";
 
 test("a follower does not read on from a block that has been replaced", async () => {
   const first = headerAfter(undefined, "v0");
