@@ -10,3 +10,6 @@ export function headerAfter(parent: Header | undefined, leader: string): Header 
   const rest = { leader, time: "2027-01-01T00:00:00.000Z", matured_through: 0, log: { length: 0, hash: zero } };
   return { ...hashes, ...counts, ...place, ...rest };
 }
+
+/** Returns a cursor without its mark, which differs from network to network. */
+export const placeOf = (cursor?: string) => cursor?.replace(/:[0-9a-f]{8}@/, "@");
