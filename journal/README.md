@@ -209,6 +209,7 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 
 | Entry | What it records |
 | --- | --- |
+| [where-the-time-goes](where-the-time-goes.md) | The main job on 150 machines, beside its limits, and the loads at which release 0.5.0 breaks |
 | [one-machine](one-machine.md) | The first profile of 150 validators on one machine |
 | [second-profile](second-profile.md) | Where a node's time went next |
 | [third-profile](third-profile.md) | Each part of a loaded node, beside the least that it could cost |
