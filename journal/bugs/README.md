@@ -256,6 +256,8 @@ Each file here is listed once. Most are fixed. The manual lists those that are [
   [explorer-loses-displaced-ledger](explorer-loses-displaced-ledger.md),
   [explorer-blind-behind-nginx](explorer-blind-behind-nginx.md), [explorer-calls-retiring-retired](explorer-calls-retiring-retired.md), [explorer-counts-credit-as-funds](explorer-counts-credit-as-funds.md),
   [explorer-ignores-decimals](explorer-ignores-decimals.md), [explorer-keys-hides-down-ledger](explorer-keys-hides-down-ledger.md), [explorer-undone-shown-as-succeeded](explorer-undone-shown-as-succeeded.md)
+- **Found after release 0.5.0:**
+  [accept-names-other-ledger](accept-names-other-ledger.md), [batch-drops-memo-column](batch-drops-memo-column.md), [explorer-rows-do-not-add-up](explorer-rows-do-not-add-up.md)
 
 ## Builders' applications
 
@@ -284,6 +286,8 @@ Each file here is listed once. Most are fixed. The manual lists those that are [
   [native-handler-stops-ledger](native-handler-stops-ledger.md), [other-form-swaps-arguments](other-form-swaps-arguments.md), [slow-module-bans-slower-validator](slow-module-bans-slower-validator.md),
   [unnamed-escrow-takes-payments](unnamed-escrow-takes-payments.md), [upgrades-leak-modules](upgrades-leak-modules.md), [wide-frames-kill-nodes](wide-frames-kill-nodes.md),
   [work-overload-expires-accepted](work-overload-expires-accepted.md)
+- **Found after release 0.5.0:**
+  [item-show-fails-on-module](item-show-fails-on-module.md)
 
 ## Operating
 
