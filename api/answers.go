@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxAnswerValues is above the events that the results of a full block can hold.
-	maxAnswerValues = 1 << 20
+	maxAnswerValues = 3 << 20
 	// maxErrorBytes bounds an error, a stream's end and an answer's headers, each of which Connect decodes by itself.
 	maxErrorBytes = 64 << 10
 	// maxSmallBytes leaves 2 KiB for each validator of the largest set.

@@ -8,7 +8,7 @@ const (
 	MaxRequestBytes = 2 << 20
 	// MaxResponseBytes is what a client should be ready to read in one message: a full page, and
 	// one more block of the largest size with its results.
-	MaxResponseBytes = 96 << 20
+	MaxResponseBytes = 192 << 20
 	// UsualResponseBytes is the most that gRPC's own clients read by default. A node ends a page of blocks, or a
 	// stream's message of receipts, before it passes this, unless the first item alone does.
 	UsualResponseBytes = 4 << 20

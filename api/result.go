@@ -9,7 +9,7 @@ import (
 const (
 	hashBytes = len(chain.Hash{})
 	// maxProofDepth covers a block of chain.MaxBlockTxs transactions.
-	maxProofDepth = 18
+	maxProofDepth = 19
 )
 
 // Event makes the message for an event.

@@ -55,7 +55,7 @@ type Body struct {
 	// The first block and quick blocks have none.
 	Attendance *Certificate
 	Deliveries []Delivery `max:"64"`
-	Txs        [][]byte   `max:"131072"`
+	Txs        [][]byte   `max:"393216"`
 }
 
 // Encode returns the body's bytes.

@@ -2,8 +2,8 @@ package chain
 
 // The limits of a block under the newest rules, which no earlier rules exceed.
 const (
-	MaxBlockTxs     = 131_072
-	MaxBlockTxBytes = 20 << 20
+	MaxBlockTxs     = 393_216
+	MaxBlockTxBytes = 60 << 20
 	// Deliveries have room of their own, which no flood of transactions can take.
 	MaxBlockDeliveries    = 64
 	MaxBlockDeliveryBytes = 2 << 20
@@ -14,10 +14,32 @@ const (
 	MaxResultsBytes = mostGrowth*baseResultBytes + 10<<20
 )
 
-// From rules version 2, room for work and results grows with the bytes of transactions, to mostGrowth times
-// in a full block. Leaders size blocks by their bytes, and under a flat limit that fits the most payments a
+// From rules version 2, room for work and results grows with the bytes of transactions: by growth times its base
+// for each growthBytes. Leaders size blocks by their bytes, and under a flat limit that fits the most payments a
 // few hundred small transactions could keep every validator busy for seconds.
-const baseWork, baseResultBytes, mostGrowth = 600_000, 6 << 20, 4
+const (
+	baseWork, baseResultBytes = 600_000, 6 << 20
+	growth, growthBytes       = 3, 20 << 20
+	mostGrowth                = 1 + growth*MaxBlockTxBytes/growthBytes
+)
+
+// limitsOf returns the most transactions that a block holds under a version of the rules, and their most bytes.
+func limitsOf(rules uint32) (txs, bytes int) {
+	switch {
+	case rules < AssetRules:
+		return 32_768, 5 << 20
+	case rules < WideRules:
+		return 131_072, 20 << 20
+	default:
+		return MaxBlockTxs, MaxBlockTxBytes
+	}
+}
+
+// MostTxBytes returns the most bytes of transactions that a block holds under a version of the rules.
+func MostTxBytes(rules uint32) int {
+	_, bytes := limitsOf(rules)
+	return bytes
+}
 
 // From ProvenRules on, a block on a large state also has a limit on the different keys that its application touches, since
 // each may take a read of the disk, of about 0.1 ms. A payment's bytes make room for four keys, and it needs two.
@@ -45,13 +67,16 @@ func (u *BlockUse) MostKeys() int { return baseKeys + u.TxBytes/txBytesPerKey }
 
 // HasRoom reports whether the block may take one more transaction, of so many bytes, under a version of the rules.
 func (u *BlockUse) HasRoom(rules uint32, txBytes int) bool {
-	if rules < AssetRules {
-		return u.Txs < 32_768 && u.TxBytes+txBytes <= 5<<20 && u.Work < baseWork && u.ResultBytes < baseResultBytes
+	if mostTxs, mostBytes := limitsOf(rules); u.Txs >= mostTxs || u.TxBytes+txBytes > mostBytes {
+		return false
 	}
-	return u.Txs < MaxBlockTxs && u.TxBytes+txBytes <= MaxBlockTxBytes && u.Keys < u.MostKeys() &&
+	if rules < AssetRules {
+		return u.Work < baseWork && u.ResultBytes < baseResultBytes
+	}
+	return u.Keys < u.MostKeys() &&
 		u.Work < u.grown(baseWork) && (u.MostWork == 0 || u.Work < u.MostWork) && uint64(u.ResultBytes) < u.grown(baseResultBytes)
 }
 
 func (u *BlockUse) grown(base uint64) uint64 {
-	return base + (mostGrowth-1)*base*uint64(u.TxBytes)/MaxBlockTxBytes
+	return base + growth*base*uint64(u.TxBytes)/growthBytes
 }

@@ -142,7 +142,7 @@ func (t ResultTree) Prove(index uint32) []Hash {
 type ProvenResult struct {
 	Result
 	Index uint32 `json:"index"`
-	Proof []Hash `json:"proof" max:"18"`
+	Proof []Hash `json:"proof" max:"19"`
 }
 
 // Verify checks that the result is the one at its index under header.

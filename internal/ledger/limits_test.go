@@ -26,7 +26,7 @@ func (p *pair) unsigned(count int, operation chain.Operation) []*chain.Tx {
 }
 
 func TestABlockHoldsAsManyPaymentsAsItsRulesAllow(t *testing.T) {
-	for rules, most := range map[uint32]int{1: 32_768, 2: 131_072} {
+	for rules, most := range map[uint32]int{1: 32_768, 2: 131_072, 6: 131_072, 7: 393_216} {
 		p := newPair(t)
 		txs := p.unsigned(most+1, payments.Pay.With(payments.Payment{To: bob.Address(), Amount: 1}))
 		built, err := p.leader.Build(p.offerRules(rules, txs...))

@@ -170,10 +170,11 @@ func TestFirstRoundsSucceedWhenEveryBlockIsOfTheLargestSize(t *testing.T) {
 	s.pass(time.Second)
 	// Blocks reach the largest size in steps, which take up the first two blocks' worth.
 	const blocks = 4
-	orders := s.bulk(c, blocks*chain.MaxBlockTxBytes/len(s.bulk(c, 1)[0].Raw)+500)
+	blockBytes := chain.MostTxBytes(chain.GuardedRules)
+	orders := s.bulk(c, blocks*blockBytes/len(s.bulk(c, 1)[0].Raw)+500)
 	first := c.height() + 1
 	// The pools do not hold them all, so the rest come as blocks make room.
-	waiting := 2 * chain.MaxBlockTxBytes / len(orders[0].Raw)
+	waiting := 2 * blockBytes / len(orders[0].Raw)
 	for i, batch := range slices.Collect(slices.Chunk(orders, 500)) {
 		entry := c.nodes[i%len(c.nodes)]
 		s.await("there is room", func() bool { return i*500-len(c.savedAt) < waiting && entry.process.head == c.height() })
@@ -186,7 +187,7 @@ func TestFirstRoundsSucceedWhenEveryBlockIsOfTheLargestSize(t *testing.T) {
 	full := 0
 	for _, b := range c.blocks[first:] {
 		require.Zero(t, b.Certificate.Round)
-		if len(b.txs)*len(orders[0].Raw) > chain.MaxBlockTxBytes*9/10 {
+		if len(b.txs)*len(orders[0].Raw) > blockBytes*9/10 {
 			full++
 		}
 	}

@@ -274,7 +274,7 @@ type Block struct {
 	WantBlock
 	Header  *chain.CertifiedHeader
 	Body    []byte
-	Results [][]byte          `max:"131073"`
+	Results [][]byte          `max:"393217"`
 	Signers []chain.Validator `max:"256"`
 }
 

@@ -55,8 +55,21 @@ func txOpening(ledger chain.LedgerID) []byte {
 	return codec.Append([]byte{chain.FormatVersion}, &ledger)
 }
 
-// firstNamedSender is added to the place of a sender of chain.SchemeAccount. No block from before those has so high a place.
-const firstNamedSender = chain.MaxBlockTxs
+// Senders are numbered in runs of senderRun, which alternate between plain keys and senders of chain.SchemeAccount.
+// It is part of the stored format, and so follows no limit.
+const senderRun = 131_072
+
+func senderNumber(place int, isNamed bool) int {
+	number := place/senderRun*2*senderRun + place%senderRun
+	if isNamed {
+		number += senderRun
+	}
+	return number
+}
+
+func senderOf(number int) (place int, isNamed bool) {
+	return number/(2*senderRun)*senderRun + number%senderRun, number/senderRun%2 == 1
+}
 
 // A packer keeps its room from one block to the next.
 type packer struct {
@@ -137,10 +150,11 @@ func (p *packer) addSender(signer chain.Signer) {
 	if place == len(p.addresses) {
 		p.addresses = append(p.addresses, key.Address())
 	}
-	if p.sender = p.addresses[place]; signer.Scheme == chain.SchemeAccount {
-		p.sender, place = chain.Address(key[:]), firstNamedSender+place
+	isNamed := signer.Scheme == chain.SchemeAccount
+	if p.sender = p.addresses[place]; isNamed {
+		p.sender = chain.Address(key[:])
 	}
-	p.out = fields.AppendNumber(p.out, place)
+	p.out = fields.AppendNumber(p.out, senderNumber(place, isNamed))
 }
 
 // addResult leaves out the id.

@@ -149,3 +149,35 @@ func FuzzUnpack(f *testing.F) {
 		}
 	})
 }
+
+func TestSendersKeepTheirStoredNumbersWhateverTheLimitOfABlock(t *testing.T) {
+	require.Equal(t, 131_071, senderNumber(131_071, false))
+	require.Equal(t, 131_072+5, senderNumber(5, true))
+	for place := range chain.MaxBlockTxs {
+		for _, isNamed := range []bool{false, true} {
+			if gotPlace, gotNamed := senderOf(senderNumber(place, isNamed)); gotPlace != place || gotNamed != isNamed {
+				t.Fatalf("sender %d, named %v, is read as %d, %v", place, isNamed, gotPlace, gotNamed)
+			}
+		}
+	}
+}
+
+func TestABlockOfVeryManySendersIsPacked(t *testing.T) {
+	r, body := new(Record), chain.Body{}
+	for i := range senderRun + 2 {
+		key := chain.PublicKey{byte(i), byte(i >> 8), byte(i >> 16)}
+		tx, err := chain.ParseTx(testDomain.Network, append(codec.Encode(&chain.TxBody{
+			Version: chain.FormatVersion, Ledger: testDomain.Ledger, Signer: chain.Signer{Scheme: chain.SchemeEd25519, Key: key},
+			Guard: chain.Guard{Scheme: chain.SchemeExpiry, Expiry: 5}, Operations: []chain.Operation{{Kind: "pay"}},
+		}), make([]byte, signatureBytes)...))
+		require.NoError(t, err)
+		body.Txs, r.Results = append(body.Txs, tx.Raw), append(r.Results, codec.Encode(&chain.Result{Tx: tx.ID}))
+	}
+	r.Header = chain.Header{Domain: testDomain, TxCount: uint32(len(body.Txs))}
+	r.Body, r.Results = body.Encode(), append(r.Results, codec.Encode(new(chain.Result)))
+	named, packed := pack(t, r)
+	require.Len(t, named.Senders, senderRun+2)
+	got, err := unpack(&r.Header, named, packed)
+	require.NoError(t, err)
+	require.True(t, slices.Equal(r.Body, got.body) && slices.EqualFunc(r.Results, got.results, slices.Equal))
+}

@@ -88,13 +88,12 @@ func (u *unpacker) nextTx() (result []byte) {
 }
 
 func (u *unpacker) nextSender() chain.Signer {
-	number := u.in.Below(2 * firstNamedSender)
-	place := number % firstNamedSender
+	place, isNamed := senderOf(u.in.Below(2 * (len(u.addresses) + senderRun)))
 	if u.in.Require(place < len(u.addresses)); u.in.Failed() {
 		return chain.Signer{}
 	}
 	signer := chain.Signer{Scheme: chain.SchemeEd25519, Key: u.accounts.Senders[place]}
-	if u.sender = u.addresses[place]; number >= firstNamedSender {
+	if u.sender = u.addresses[place]; isNamed {
 		u.sender, signer.Scheme = chain.Address(signer.Key[:]), chain.SchemeAccount
 	}
 	return signer
