@@ -1,0 +1,170 @@
+package execute
+
+import (
+	"encoding/binary"
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/app"
+	"harbor/apps/payments"
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/crosschain/consumer"
+	"harbor/internal/engine/trace"
+	"harbor/internal/engine/verify"
+	"harbor/internal/ledger"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/state"
+)
+
+var (
+	accounts = flag.Int("accounts", 1_000_000, "how many accounts BenchmarkWorker has")
+	blockTxs = flag.Int("txs", 150_000, "how many payments each of its blocks has")
+	isEven   = flag.Bool("even", false, "whether it draws accounts evenly, and not by Zipf's law")
+)
+
+// BenchmarkWorker times all that the worker does for a block of payments, but for the flush before the vote. With a backlog all
+// parts are there at once. Streamed, each of 40 parts comes when the last has been dealt with. It logs the last roots.
+func BenchmarkWorker(b *testing.B) {
+	for _, name := range []string{"backlog", "streamed"} {
+		b.Run(name, func(b *testing.B) {
+			r := newRig(b, *accounts)
+			for range 3 {
+				r.runBlock(r.parts(*blockTxs, 40), false)
+			}
+			var total cost
+			for b.Loop() {
+				total.add(r.runBlock(r.parts(*blockTxs, 40), name == "streamed"))
+			}
+			txs := float64(b.N * *blockTxs)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric((total.running+total.saving).Seconds()*1e6/txs, "worker-µs/tx")
+			b.ReportMetric(total.processor.Seconds()*1e6/txs, "cpu-µs/tx")
+			b.ReportMetric(total.lastPart.Seconds()*1e3/float64(b.N), "ms/last-part")
+			b.ReportMetric(total.saving.Seconds()*1e3/float64(b.N), "ms/save")
+			b.Logf("state %.8v, results %.8v", r.machine.Head().Header.State, r.machine.Head().Header.Results)
+		})
+	}
+}
+
+// A rig is a pipeline on a ledger of payments with a fee, whose jobs run at once.
+type rig struct {
+	testing.TB
+	*Pipeline
+	machine *ledger.Machine
+	random  *rand.Rand
+	account func() int
+}
+
+func keyOf(account int) (key chain.PublicKey) {
+	binary.BigEndian.PutUint64(key[:], uint64(account))
+	return key
+}
+
+func newRig(t testing.TB, accounts int) *rig {
+	tree := state.New()
+	draft := tree.Draft()
+	for i := range accounts {
+		require.NoError(t, app.Fund(draft, keyOf(i).Address(), 100_000_000))
+	}
+	genesis := &chain.Genesis{
+		Domain: chain.Domain{Ledger: 1}, Name: "bench", Time: ledgertest.Epoch, Rules: chain.NewestRules, FirstState: draft.Root(),
+		Settings: chain.DefaultSettings(), Terms: chain.Terms{Application: "payments", Version: 1, Fee: 1},
+		Validators: []chain.Validator{{Name: "v0", Power: 1, Key: ledgertest.SigningKey("v0").Public(), Operator: keyOf(0).Address()}},
+	}
+	draft.Commit()
+	machine, err := ledger.Start(ledger.Rules{Role: consumer.NewRole(), Application: payments.Application, Watch: new(ledger.Watch)}, genesis, tree)
+	require.NoError(t, err)
+	dir, err := disk.OpenDir(t.TempDir())
+	require.NoError(t, err)
+	blocks, err := blockstore.Open(dir, blockstore.Options{})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, blocks.Close()); require.NoError(t, dir.Close()) })
+
+	atOnce := func(work, done func()) { work(); done() }
+	r := &rig{TB: t, machine: machine, random: rand.New(rand.NewPCG(1, 2)), Pipeline: New(Config{
+		Blocks: blocks, Stepping: atOnce, Background: atOnce, Uptime: func() time.Duration { return 0 },
+		Work: new(trace.Work), Fail: func(err error) { require.NoError(t, err) },
+	})}
+	zipf := rand.NewZipf(r.random, 1.01, 10, uint64(accounts-1))
+	if r.account = func() int { return int(zipf.Uint64()) }; *isEven {
+		r.account = func() int { return r.random.IntN(accounts) }
+	}
+	r.Use(machine)
+	return r
+}
+
+// parts returns the next block. Nothing is signed.
+func (r *rig) parts(txs, count int) (parts []*verify.Part) {
+	head, raw := r.machine.Head(), make([][]byte, txs)
+	opening := &wire.Opening{Time: head.Time.Add(chain.Second)}
+	for i := range raw {
+		raw[i] = append(codec.Encode(&chain.TxBody{
+			Version: chain.FormatVersion, Ledger: 1, Signer: chain.Signer{Scheme: chain.SchemeEd25519, Key: keyOf(r.account())}, MaxFee: 1,
+			Guard:      chain.Guard{Scheme: chain.SchemeExpiry, Expiry: opening.Time.Add(chain.Minute + chain.Duration(1+i*999/txs)), Salt: r.random.Uint32()},
+			Operations: []chain.Operation{payments.Pay.With(payments.Payment{To: keyOf(r.account()).Address(), Amount: 1 + r.random.Uint64N(100)})},
+		}), make([]byte, len(chain.Signature{}))...)
+	}
+	for part := range slices.Chunk(raw, (txs+count-1)/count) {
+		parsed, err := chain.ParseTxs(head.Domain.Network, part)
+		require.NoError(r, err)
+		parts = append(parts, &verify.Part{Txs: parsed})
+	}
+	if parts[0].Opening = opening; head.Height > 0 {
+		opening.Attendance = certificateOf(head.Height, head.Hash)
+	}
+	return parts
+}
+
+func certificateOf(height uint64, block chain.Hash) *chain.Certificate {
+	statement := chain.Statement{Kind: chain.KindCommit, Position: chain.Position{Height: height}, Block: block}
+	return &chain.Certificate{Statement: statement, Signers: []byte{1}, Signatures: make([]chain.Signature, 1)}
+}
+
+type cost struct{ running, lastPart, saving, processor time.Duration }
+
+func (c *cost) add(more cost) {
+	*c = cost{c.running + more.running, c.lastPart + more.lastPart, c.saving + more.saving, c.processor + more.processor}
+}
+
+func (r *rig) runBlock(parts []*verify.Part, isStreamed bool) (c cost) {
+	run, began, before := NewRun("v0"), time.Now(), r.processorTime()
+	var last time.Time
+	for number, part := range parts {
+		run.Put(number, part)
+		isLast := number == len(parts)-1
+		if last = time.Now(); isLast {
+			run.End(len(parts))
+		}
+		if isLast || isStreamed {
+			r.drain(run)
+		}
+	}
+	require.NoError(r, run.Err)
+	ran := time.Now()
+	block := run.Result.Block
+	r.Save(block, certificateOf(block.Header.Height, run.Result.Hash), nil, func(_ *ledger.Executed, err error) { require.NoError(r, err) })
+	r.Advance(nil)
+	return cost{ran.Sub(began), ran.Sub(last), time.Since(ran), r.processorTime() - before}
+}
+
+func (r *rig) drain(run *Run) {
+	for before := -1; run.TxsRun > before; r.Advance(run) {
+		before = run.TxsRun
+	}
+}
+
+func (r *rig) processorTime() time.Duration {
+	var usage syscall.Rusage
+	require.NoError(r, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
