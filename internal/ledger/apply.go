@@ -40,7 +40,6 @@ func (x *execution) apply(tx decodedTx) error {
 	x.used.ResultBytes += x.results.add(new(x.resultOf(tx.Tx, failure)))
 	x.used.Txs, x.used.TxBytes = x.used.Txs+1, x.used.TxBytes+len(tx.Raw)
 	x.body.Txs = append(x.body.Txs, tx.Raw)
-	x.encoded.Add(tx.Raw)
 	if x.remember(savedTx{tx.ID, failure == nil}); hasNamesakes && failure == nil {
 		x.remember(savedTx{namesake, true})
 	}

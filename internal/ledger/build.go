@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"harbor/chain"
 )
@@ -44,6 +45,8 @@ type Building struct {
 	x *execution
 	// refusal is why the first thing was left out.
 	refusal error
+	// settled counts the transactions whose changes have been hashed.
+	settled int
 }
 
 // Begin is Build without the end. It makes room for about so many transactions in all.
@@ -97,8 +100,18 @@ func (x *execution) build(offer Offer, expected int) (*Building, error) {
 	return b, nil
 }
 
+// txsPerHandOver is how many transactions run before their contents go aside. The last of those hold up Finish.
+const txsPerHandOver = 2048
+
 // Add applies, in order, as many of txs as are valid and fit.
 func (b *Building) Add(txs []*chain.Tx) {
+	for some := range slices.Chunk(txs, txsPerHandOver) {
+		b.apply(some)
+		b.x.contents.take(b.SoFar())
+	}
+}
+
+func (b *Building) apply(txs []*chain.Tx) {
 	b.x.watched = b.x.rules.Watch.take()
 	defer b.x.watched.release()
 	for tx := range b.x.lookAhead(txs) {
@@ -109,8 +122,14 @@ func (b *Building) Add(txs []*chain.Tx) {
 	}
 }
 
-// Settle hashes the changes so far, which leaves Finish less to do.
-func (b *Building) Settle() { b.x.draft.Root() }
+// Settle hashes the changes so far, which leaves Finish less to do. Each time hashes the top of the trie again, so
+// it waits for an eighth as many transactions as the last block had.
+func (b *Building) Settle() {
+	if txs := len(b.x.body.Txs); txs-b.settled >= b.x.lastBlock.Txs/8 {
+		b.settled = txs
+		b.x.draft.Root()
+	}
+}
 
 // SoFar returns the transactions that the block has taken, and their encoded results.
 func (b *Building) SoFar() (txs, results [][]byte) { return b.x.body.Txs, b.x.results.encoded }

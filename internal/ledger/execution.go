@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 
 	"harbor/app"
 	"harbor/chain"
@@ -71,9 +70,9 @@ type execution struct {
 	used          chain.BlockUse
 	ownEvents     []chain.Event
 	// What grows with the block is done as each transaction comes, since all wait for finish.
-	encoded *chain.GrowingBody
-	results results
-	saved   *savedTxs
+	contents contents
+	results  results
+	saved    *savedTxs
 	// watched shows the application's calls.
 	watched watched
 	// isCertified means that a quorum has run the block, so no quarantine applies.
@@ -165,7 +164,8 @@ func (x *execution) expect(count int) {
 	count = min(max(count, last.Txs+last.Txs/16), chain.MaxBlockTxs)
 	x.ownEvents, x.untouched = slices.Clone(x.run.TakeEvents()), *x.app
 	x.hints, x.body.Txs = app.NewHints(x.draft, x.app.Moment), make([][]byte, 0, count)
-	x.encoded = chain.NewGrowingBody(x.body.Attendance, x.body.Deliveries, min(count*bytesPerTx(last), chain.MaxBlockTxBytes))
+	x.contents.tree = chain.NewGrowingTree(count + 1)
+	x.contents.body = chain.NewGrowingBody(x.body.Attendance, x.body.Deliveries, min(count*bytesPerTx(last), chain.MaxBlockTxBytes))
 	x.results, x.saved = newResults(count+1), x.recent.spare()
 }
 
@@ -232,26 +232,12 @@ func (x *execution) runApplication(sender chain.Address, budget uint64, handler 
 	return err
 }
 
-// hashAsideBytes is the size from which a body takes longer to hash than another goroutine takes to start.
-const hashAsideBytes = 128 << 10
-
-// startHash returns a function that gives a body's hash. The number of transactions comes before them,
-// so none of it can be done sooner.
-func startHash(body []byte) func() chain.Hash {
-	hash := sync.OnceValue(func() chain.Hash { return chain.HashBody(body) })
-	if len(body) >= hashAsideBytes {
-		go hash()
-	}
-	return hash
-}
-
 // finish ends the block and makes its header.
 func (x *execution) finish() (*Executed, error) {
 	if !x.withinLease() && !x.hasPacket {
 		return nil, ErrHalted
 	}
-	body := x.encoded.Bytes()
-	bodyHash := startHash(body)
+	body, bodyHash := x.contents.endBody()
 	failure := x.runEveryBlock()
 	parent := x.head
 	head := &Head{Domain: parent.Domain, Height: x.role.Number, Time: x.role.Time, Signers: parent.NextSigners, Rules: x.role.Rules}
@@ -272,7 +258,7 @@ func (x *execution) finish() (*Executed, error) {
 		x.saved.storeLastPart(x.own)
 	}
 
-	head.Results = x.results.tree.Finish()
+	head.Results = x.contents.endResults(x.results.encoded[len(x.body.Txs)])
 	// The body is being hashed meanwhile.
 	stateRoot := x.draft.Root()
 	block := &chain.Block{Body: body, Header: chain.Header{

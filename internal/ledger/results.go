@@ -7,10 +7,9 @@ import (
 	"harbor/codec"
 )
 
-// results are those of a block so far, encoded and hashed.
+// results are those of a block so far, encoded.
 type results struct {
 	encoded [][]byte
-	tree    *chain.GrowingTree
 	// Each is encoded in scratch, and then copied to the end of space, which it shares with its neighbours.
 	scratch, space []byte
 }
@@ -21,7 +20,7 @@ const usualResultBytes, mostSpaceBytes = 144, 32 << 10
 var resultCodec = codec.For[chain.Result]()
 
 func newResults(expected int) results {
-	return results{encoded: make([][]byte, 0, expected), tree: chain.NewGrowingTree(expected)}
+	return results{encoded: make([][]byte, 0, expected)}
 }
 
 // add returns the size of the result.
@@ -34,6 +33,5 @@ func (r *results) add(result *chain.Result) int {
 	start := len(r.space)
 	r.space = append(r.space, r.scratch...)
 	r.encoded = append(r.encoded, slices.Clip(r.space[start:]))
-	r.tree.Add(r.scratch)
 	return len(r.scratch)
 }

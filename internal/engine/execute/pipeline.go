@@ -102,19 +102,13 @@ func (p *Pipeline) stepOf(run *Run) *task {
 	if !found {
 		return nil
 	}
-	var result *ledger.Executed
-	var draft *blockstore.Draft
-	var err, diskErr error
+	var o outcome
 	w := p.worker
 	run.Working = true
-	return &task{func() {
-		if result, err = w.do(s); err == nil {
-			draft, diskErr = w.pack(s)
-		}
-	}, func() {
+	return &task{func() { o = w.do(s) }, func() {
 		run.Working, run.SteppedAt = false, p.config.Uptime()
-		if p.failOn(diskErr); !run.IsOver() {
-			run.Result, run.Draft, run.Err = result, draft, err
+		if p.failOn(o.diskErr); !run.IsOver() {
+			run.Result, run.Draft, run.Err = o.result, o.draft, o.err
 		}
 		run.TxsRun += len(s.txs)
 	}}
@@ -126,39 +120,60 @@ func (p *Pipeline) failOn(err error) {
 	}
 }
 
-func (w *worker) do(s step) (_ *ledger.Executed, err error) {
+// begin starts the block of a run's first step.
+func (w *worker) begin(s step) (err error) {
+	if s.offer == nil {
+		return errNoOpening
+	}
+	w.discard()
+	// A leader that deals ahead does not know the parent's time.
+	s.offer.Time = max(s.offer.Time, w.machine.Head().Time+1)
+	if w.building, err = w.machine.Begin(*s.offer, s.expected); err != nil {
+		return err
+	}
+	w.draft = blockstore.NewDraft(w.machine.Head().Domain, s.offer.Time)
+	return nil
+}
+
+// An outcome is what a step leaves. Its result and draft are set by the last.
+type outcome struct {
+	result       *ledger.Executed
+	draft        *blockstore.Draft
+	err, diskErr error
+}
+
+func (w *worker) do(s step) outcome {
 	if s.begins {
-		if s.offer == nil {
-			return nil, errNoOpening
+		if err := w.begin(s); err != nil {
+			return outcome{err: err}
 		}
-		w.discard()
-		// A leader that deals ahead does not know the parent's time.
-		s.offer.Time = max(s.offer.Time, w.machine.Head().Time+1)
-		if w.building, err = w.machine.Begin(*s.offer, s.expected); err != nil {
-			return nil, err
-		}
-		w.draft = blockstore.NewDraft(w.machine.Head().Domain, s.offer.Time)
 	}
 	w.work.TxsRun.Add(uint64(len(s.txs)))
 	w.building.Add(s.txs)
 	if s.finishes {
-		w.executed, err = w.building.Finish()
-		w.building = nil
-	} else if s.settles {
-		w.building.Settle()
+		return w.finish()
 	}
-	return w.executed, err
+	// The log gets its share as the block goes on, so that the vote waits only for that of the last step.
+	height := w.machine.Head().Height + 1
+	if s.settles {
+		w.draft.Add(w.building.SoFar())
+		w.building.Settle()
+		return outcome{diskErr: w.blocks.WriteAhead(height, w.draft)}
+	}
+	// More is waiting, so this step is packed while the next runs.
+	err := w.blocks.WriteAhead(height, w.draft)
+	w.draft.Add(w.building.SoFar())
+	return outcome{diskErr: err}
 }
 
-// pack does the block log's share of a step, so that the vote waits only for that of the last. It
-// returns the draft once that is finished.
-func (w *worker) pack(s step) (*blockstore.Draft, error) {
-	if s.finishes {
-		w.draft.Finish(w.executed.Block, w.executed.Body.Txs, w.executed.Results)
-		return w.draft, nil
-	}
+func (w *worker) finish() (o outcome) {
 	w.draft.Add(w.building.SoFar())
-	return nil, w.blocks.WriteAhead(w.machine.Head().Height+1, w.draft)
+	w.executed, o.err = w.building.Finish()
+	if w.building = nil; o.err != nil {
+		return o
+	}
+	w.draft.Finish(w.executed.Block, w.executed.Body.Txs, w.executed.Results)
+	return outcome{result: w.executed, draft: w.draft}
 }
 
 func (w *worker) discard() {

@@ -16,9 +16,9 @@ type Run struct {
 	parts  []*verify.Part
 	// end is the number of parts, or −1 until that is known.
 	end int
-	// begun means that the opening has gone to the worker, and fed how many parts have.
-	begun bool
-	fed   int
+	// begun means that the opening has gone to the worker, fed how many parts have, and fedTxs how much of the next.
+	begun       bool
+	fed, fedTxs int
 	// triedEarly means that it has been offered to an undecided parent.
 	triedEarly bool
 
@@ -122,8 +122,14 @@ func (r *Run) next() (s step, found bool) {
 			s.expected += len(part.Txs) * 5 / 4
 		}
 	}
-	for r.begun = true; r.fed < len(parts) && len(s.txs) < stepTxs; r.fed++ {
-		s.txs = append(s.txs, parts[r.fed].Txs...)
+	r.begun = true
+	for r.fed < len(parts) && len(s.txs) < stepTxs {
+		left := parts[r.fed].Txs[r.fedTxs:]
+		taken := min(len(left), stepTxs-len(s.txs))
+		s.txs, r.fedTxs = append(s.txs, left[:taken]...), r.fedTxs+taken
+		if taken == len(left) {
+			r.fed, r.fedTxs = r.fed+1, 0
+		}
 	}
 	s.settles = r.fed >= len(parts)
 	s.finishes = s.settles && complete

@@ -17,7 +17,7 @@ func TestPartsInAnyOrderReachTheWorkerOnceAndInOrder(t *testing.T) {
 		parts, events := make([]*verify.Part, rapid.IntRange(1, 6).Draw(t, "parts")), []int{-1}
 		for number := range parts {
 			parts[number], events = &verify.Part{}, append(events, number)
-			for range rapid.SampledFrom([]int{0, 1, 3, stepTxs}).Draw(t, "txs") {
+			for range rapid.SampledFrom([]int{0, 1, 3, stepTxs, 2*stepTxs + 1}).Draw(t, "txs") {
 				parts[number].Txs = append(parts[number].Txs, new(chain.Tx))
 			}
 			want = append(want, parts[number].Txs...)
@@ -35,7 +35,7 @@ func TestPartsInAnyOrderReachTheWorkerOnceAndInOrder(t *testing.T) {
 			for s, found := run.next(); found && !finished; s, found = run.next() {
 				require.Equal(t, !begun, s.begins)
 				require.True(t, begun || s.offer.Time == 7)
-				require.LessOrEqual(t, len(s.txs), 2*stepTxs)
+				require.LessOrEqual(t, len(s.txs), stepTxs)
 				got, begun, finished = append(got, s.txs...), true, s.finishes
 			}
 		}

@@ -51,6 +51,7 @@ func (b *batch) addCandidate(d *Draft, note []byte, parent lender) staged {
 // WriteAhead starts a draft's bytes so far on their way to the disk, if they are many, and does not wait
 // for them. The draft must be of the block at height.
 func (w *writer) WriteAhead(height uint64, d *Draft) error {
+	d.lane.Wait()
 	if d.packer == nil || len(d.packer.out)-d.ahead < w.pieceBytes || len(d.pieces) == mostPieces {
 		return nil
 	}

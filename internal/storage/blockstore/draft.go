@@ -8,6 +8,7 @@ import (
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/fields"
+	"harbor/internal/storage/aside"
 )
 
 // A Draft is a block on its way to the form in which it is stored. It takes transactions as they are
@@ -16,6 +17,8 @@ import (
 type Draft struct {
 	domain chain.Domain
 	time   chain.Time
+	// lane packs. It has packer and resultBytes to itself while it does.
+	lane aside.Lane
 	// packer is nil once a transaction has defeated it, and after Finish.
 	packer *packer
 	// txs counts those that have been added, and resultBytes the size of their results.
@@ -35,14 +38,21 @@ func NewDraft(domain chain.Domain, time chain.Time) *Draft {
 	return &Draft{domain: domain, time: time, packer: newPacker(domain, time)}
 }
 
-// Add takes all of the block's transactions so far, with their results, and packs those that are new.
+// Add takes all of the block's transactions so far, with their results, and starts to pack those that are new.
 func (d *Draft) Add(txs, results [][]byte) {
-	for ; d.packer != nil && d.txs < len(txs); d.txs++ {
-		d.resultBytes += len(results[d.txs])
-		if !d.packer.addTx(txs[d.txs], results[d.txs], d.txs == 0) {
-			d.dropPacker()
-		}
+	first := d.txs
+	if len(txs) == first {
+		return
 	}
+	d.txs = len(txs)
+	d.lane.Start(len(txs)-first, func() {
+		for i := first; d.packer != nil && i < len(txs); i++ {
+			d.resultBytes += len(results[i])
+			if !d.packer.addTx(txs[i], results[i], i == 0) {
+				d.dropPacker()
+			}
+		}
+	})
 }
 
 // Finish takes the whole block, with the transactions that its body holds. One without any, or that
@@ -50,11 +60,15 @@ func (d *Draft) Add(txs, results [][]byte) {
 func (d *Draft) Finish(block *chain.Block, txs, results [][]byte) {
 	d.header = block.Header
 	count := int(d.header.TxCount)
+	isPackable := count > 0 && count == len(txs) && d.header.Domain == d.domain && d.header.Time == d.time
+	if isPackable {
+		d.Add(txs, results)
+	}
 	d.fingerprints = appendFingerprints(nil, results[:count])
-	if count == 0 || count != len(txs) || d.header.Domain != d.domain || d.header.Time != d.time {
+	d.lane.Wait()
+	if !isPackable {
 		d.dropPacker()
 	}
-	d.Add(txs, results)
 	own, p := results[count], d.packer
 	d.resultBytes += len(own)
 	if p != nil && d.resultBytes < maxFrameBytes && bytes.HasPrefix(own, zeros[:idBytes]) && p.addOwnResult(own) {

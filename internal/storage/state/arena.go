@@ -169,6 +169,8 @@ type arena struct {
 	now stamp
 	// edge is room for plant.
 	edge []unfinished
+	// lender is set in the arena of a hasherThread.
+	lender *lender
 }
 
 func (a *arena) usedBytes() int {
@@ -202,6 +204,9 @@ func (a *arena) newBranch(at position, left, right ref) ref {
 }
 
 func (a *arena) placeBranch() ref {
+	if len(a.freeBranches) == 0 && a.lender != nil {
+		a.lender.refill(a)
+	}
 	if node, reused := pop(&a.freeBranches); reused {
 		return node
 	}

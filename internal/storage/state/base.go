@@ -143,16 +143,10 @@ func (b *base) order(r run, leastBytes int) {
 func sideBySide(jobs, pagesPerThread int, do func(job int) error) error {
 	var taken atomic.Int64
 	errs := make([]error, jobs)
-	work := func() {
+	onThreads(min(jobs/pagesPerThread, runtime.GOMAXPROCS(0)), func(int) {
 		for job := int(taken.Add(1)) - 1; job < jobs; job = int(taken.Add(1)) - 1 {
 			errs[job] = do(job)
 		}
-	}
-	var others sync.WaitGroup
-	for range min(jobs/pagesPerThread, runtime.GOMAXPROCS(0)) - 1 {
-		others.Go(work)
-	}
-	work()
-	others.Wait()
+	})
 	return cmp.Or(errs...)
 }

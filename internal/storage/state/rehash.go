@@ -24,6 +24,7 @@ type rehasher struct {
 	copies, sources []ref
 	// The messages of one batch. They are made as they are needed, since many trees are tiny.
 	branches, leaves []shorthash.Message
+	threads          []*hasherThread
 }
 
 // An arrival is a new leaf on its way down. Its key is in the rehasher's keys from key on, after its length.
@@ -56,7 +57,11 @@ func (r *rehasher) rehash(a *arena, root ref, leaves []ref) ref {
 		}
 	}
 	root = r.enter(a, root, 0, uint32(len(leaves)))
-	r.visitFrom(a, 0)
+	if threads := threadsFor(len(leaves)); threads > 1 {
+		r.visitOnThreads(a, threads)
+	} else {
+		r.visitFrom(a, 0)
+	}
 	return root
 }
 
