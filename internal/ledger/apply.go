@@ -47,8 +47,8 @@ func (x *execution) apply(tx decodedTx) error {
 }
 
 func (x *execution) remember(tx savedTx) {
-	if x.saved.add(tx, x.app.Time); len(x.saved.txs)%savedPerPart == 0 {
-		x.saved.storeLastPart(x.own)
+	if isFull := x.saved.add(tx); isFull {
+		x.saved.store(x.own, x.draft)
 	}
 }
 

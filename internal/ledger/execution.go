@@ -30,7 +30,7 @@ type Executed struct {
 
 	draft *state.Draft
 	head  *Head
-	saved *savedTxs
+	saved *blockIDs
 	used  chain.BlockUse
 }
 
@@ -45,7 +45,7 @@ type execution struct {
 	*Machine
 	// head is the block's parent. below has that one's transactions, if it is undecided.
 	head  *Head
-	below *savedTxs
+	below *blockIDs
 	// rules have the application that runs this block.
 	rules Rules
 	draft *state.Draft
@@ -72,7 +72,7 @@ type execution struct {
 	// What grows with the block is done as each transaction comes, since all wait for finish.
 	contents contents
 	results  results
-	saved    *savedTxs
+	saved    *blockIDs
 	// watched shows the application's calls.
 	watched watched
 	// isCertified means that a quorum has run the block, so no quarantine applies.
@@ -179,11 +179,11 @@ func bytesPerTx(last chain.BlockUse) int {
 }
 
 func (x *execution) outcomeOf(id *chain.TxID) (succeeded, saved bool) {
-	if succeeded, saved = x.saved.outcomeOf(id, 0); !saved {
+	if succeeded, saved = x.saved.outcomeOf(id); !saved {
 		succeeded, saved = x.recent.outcomeSince(id, rememberedSince(x.head.Time))
 	}
 	if !saved && x.below != nil {
-		succeeded, saved = x.below.outcomeOf(id, 0)
+		succeeded, saved = x.below.outcomeOf(id)
 	}
 	return succeeded, saved
 }
@@ -254,9 +254,7 @@ func (x *execution) finish() (*Executed, error) {
 	x.results.add(&chain.Result{Failure: failure, Events: append(x.ownEvents, x.run.TakeEvents()...)})
 	head.store(x.own, parent)
 	markMilestone(x.own, parent)
-	if len(x.saved.txs)%savedPerPart > 0 {
-		x.saved.storeLastPart(x.own)
-	}
+	x.saved.store(x.own, x.draft)
 
 	head.Results = x.contents.endResults(x.results.encoded[len(x.body.Txs)])
 	// The body is being hashed meanwhile.

@@ -33,7 +33,7 @@ func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
 		defer clear(w.txs[:width])
 		for next := range slices.Chunk(txs, width) {
 			for _, tx := range next {
-				w.fetched += x.saved.prefetch(&tx.ID) + x.recent.groups[groupOf(&tx.ID)].prefetch(&tx.ID)
+				w.fetched += x.saved.table.prefetch(&tx.ID) + x.recent.prefetch(&tx.ID)
 			}
 			w.decoder.reset()
 			for i, tx := range next {

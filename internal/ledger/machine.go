@@ -115,14 +115,14 @@ func Resume(rules Rules, genesis *chain.Genesis, tree *state.Tree, header *chain
 		damage.OnMended = append(damage.OnMended, m.reloadRecent)
 		return m, nil
 	}
-	return &Machine{rules: rules, tree: tree, head: head, recent: loadRecent(view)}, nil
+	return &Machine{rules: rules, tree: tree, head: head, recent: loadRecent(version)}, nil
 }
 
 func (m *Machine) reloadRecent() error {
 	m.committing.Lock()
 	defer m.committing.Unlock()
 	version := m.tree.Pin()
-	return version.Use(func() { m.recent = loadRecent(app.NewUnmeteredView(version, namespace, m.head.Moment())) })
+	return version.Use(func() { m.recent = loadRecent(version) })
 }
 
 // store writes the head. A set is large and seldom changes, so it is written only when it does.

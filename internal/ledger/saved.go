@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"iter"
 	"math/rand/v2"
 
 	"harbor/chain"
@@ -12,98 +13,111 @@ type savedTx struct {
 	Succeeded bool
 }
 
-// savedTxs is a list of transactions with an index by id. It holds no pointer for the collector to
-// follow, and never removes one transaction: it is emptied whole.
-type savedTxs struct {
-	txs []savedTx
-	// blocks says from which place in txs on they were saved at which time.
-	blocks []savedAt
-	// slots is a table with linear probing, at most half full. A slot is 0, or has an id's hash in its
-	// upper half and its place plus one in the lower. So looking for an absent id reads only slots.
+// An idTable finds the places of ids that lie elsewhere. It holds no pointer for the collector to follow, and never
+// removes one id: it is emptied whole.
+type idTable struct {
+	// slots has linear probing, and is at most three quarters full. A slot is 0, or has an id's hash in its
+	// upper half and its place in the lower. So looking for an absent id reads only slots.
 	slots []uint64
-}
-
-type savedAt struct {
-	first int
-	time  chain.Time
+	count int
 }
 
 // hashFactor is secret, since a sender can try salts until an id has any few bits that it likes.
 var hashFactor = rand.Uint64() | 1
 
-func hashOf(id *chain.TxID) uint64 { return binary.LittleEndian.Uint64(id[8:]) * hashFactor >> 32 }
+// hashOf is never 0.
+func hashOf(id *chain.TxID) uint64 { return binary.LittleEndian.Uint64(id[8:])*hashFactor>>32 | 1 }
 
 // home returns the first slot to try for a hash.
-func (s *savedTxs) home(hash uint64) int { return int(hash * uint64(len(s.slots)) >> 32) }
+func (t *idTable) home(hash uint64) int { return int(hash * uint64(len(t.slots)) >> 32) }
 
-// outcomeOf looks for a transaction that was saved at since or later.
-func (s *savedTxs) outcomeOf(id *chain.TxID, since chain.Time) (succeeded, saved bool) {
-	if len(s.txs) == 0 {
-		return false, false
-	}
-	hash := hashOf(id)
-	for i := s.home(hash); s.slots[i] != 0; i = (i + 1) & (len(s.slots) - 1) {
-		if place := int(uint32(s.slots[i])) - 1; s.slots[i]>>32 == hash && s.txs[place].ID == *id {
-			saved = place >= s.firstSince(since)
-			return saved && s.txs[place].Succeeded, saved
+// candidates yields the places of all ids that have the hash of one.
+func (t *idTable) candidates(id *chain.TxID) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		hash := hashOf(id)
+		for i := t.home(hash); t.count > 0 && t.slots[i] != 0; i = (i + 1) & (len(t.slots) - 1) {
+			if t.slots[i]>>32 == hash && !yield(uint32(t.slots[i])) {
+				return
+			}
 		}
 	}
-	return false, false
 }
 
 // prefetch reads the slot at which a search for id starts.
-func (s *savedTxs) prefetch(id *chain.TxID) uint64 {
-	if s == nil || len(s.slots) == 0 {
+func (t *idTable) prefetch(id *chain.TxID) uint64 {
+	if len(t.slots) == 0 {
 		return 0
 	}
-	return s.slots[s.home(hashOf(id))]
+	return t.slots[t.home(hashOf(id))]
 }
 
-// firstSince returns the place of the first transaction that was saved at since or later.
-func (s *savedTxs) firstSince(since chain.Time) int {
-	for _, block := range s.blocks {
-		if block.time >= since {
-			return block.first
-		}
+func (t *idTable) add(id *chain.TxID, place uint32) {
+	if 4*t.count >= 3*len(t.slots) {
+		t.grow()
 	}
-	return len(s.txs)
+	t.count++
+	t.put(hashOf(id)<<32 | uint64(place))
 }
 
-// add takes a transaction that is not there, and was saved no earlier than the last.
-func (s *savedTxs) add(tx savedTx, time chain.Time) {
-	if 2*len(s.txs) >= len(s.slots) {
-		s.grow()
+func (t *idTable) put(slot uint64) {
+	i := t.home(slot >> 32)
+	for t.slots[i] != 0 {
+		i = (i + 1) & (len(t.slots) - 1)
 	}
-	if last := len(s.blocks) - 1; last < 0 || s.blocks[last].time != time {
-		s.blocks = append(s.blocks, savedAt{len(s.txs), time})
-	}
-	s.txs = append(s.txs, tx)
-	s.put(hashOf(&tx.ID)<<32 | uint64(len(s.txs)))
+	t.slots[i] = slot
 }
 
-func (s *savedTxs) put(slot uint64) {
-	i := s.home(slot >> 32)
-	for s.slots[i] != 0 {
-		i = (i + 1) & (len(s.slots) - 1)
-	}
-	s.slots[i] = slot
-}
-
-func (s *savedTxs) grow() {
-	old := s.slots
-	s.slots = make([]uint64, max(2*len(old), 8))
+func (t *idTable) grow() {
+	old := t.slots
+	t.slots = make([]uint64, max(2*len(old), 8))
 	for _, slot := range old {
 		if slot != 0 {
-			s.put(slot)
+			t.put(slot)
 		}
 	}
 }
 
 // empty keeps the memory, unless it was mostly unused.
-func (s *savedTxs) empty() {
-	if len(s.txs) < len(s.slots)/8 {
-		*s = savedTxs{}
+func (t *idTable) empty() {
+	if t.count < len(t.slots)/8 {
+		t.slots = nil
 	}
-	clear(s.slots)
-	s.txs, s.blocks = s.txs[:0], s.blocks[:0]
+	clear(t.slots)
+	t.count = 0
+}
+
+// blockIDs are the ids that one block saves.
+type blockIDs struct {
+	table idTable
+	// stored are the parts that have gone to the state, and open is the next.
+	stored []savedPart
+	open   []savedTx
+}
+
+func (b *blockIDs) outcomeOf(id *chain.TxID) (succeeded, saved bool) {
+	for place := range b.table.candidates(id) {
+		var found *chain.TxID
+		if part, at := int(place/savedPerPart), int(place%savedPerPart); part < len(b.stored) {
+			found, succeeded = b.stored[part].at(at)
+		} else {
+			found, succeeded = &b.open[at].ID, b.open[at].Succeeded
+		}
+		if *found == *id {
+			return succeeded, true
+		}
+	}
+	return false, false
+}
+
+// add takes a transaction that is not there, and reports whether the open part is now full.
+func (b *blockIDs) add(tx savedTx) (isFull bool) {
+	b.table.add(&tx.ID, uint32(b.table.count))
+	b.open = append(b.open, tx)
+	return len(b.open) == savedPerPart
+}
+
+func (b *blockIDs) empty() {
+	b.table.empty()
+	clear(b.stored)
+	b.stored, b.open = b.stored[:0], b.open[:0]
 }

@@ -92,6 +92,15 @@ type blob struct {
 	born   stamp
 }
 
+// Keep returns a value from Get or Seek that stays valid for good. A large one needs no copy, since it never changes and
+// its memory is not used again.
+func Keep(value []byte) []byte {
+	if len(value) > maxSmallValue {
+		return value
+	}
+	return bytes.Clone(value)
+}
+
 // Pages are small, so that a tree of a few entries takes 40 KB.
 const (
 	pageBranches = 512
