@@ -32,6 +32,7 @@ func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
 		}
 		defer clear(w.txs[:width])
 		for next := range slices.Chunk(txs, width) {
+			w.fetched += touch(next)
 			for _, tx := range next {
 				w.fetched += x.saved.table.prefetch(&tx.ID) + x.recent.prefetch(&tx.ID)
 			}
@@ -47,6 +48,21 @@ func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
 			}
 		}
 	}
+}
+
+// touch reads a word of each piece of some transactions that running them will need. Another core has parsed them, and
+// in a loop of their own the waits for that overlap.
+func touch(txs []*chain.Tx) (sum uint64) {
+	for _, tx := range txs {
+		sum += uint64(tx.Ledger) + tx.MaxFee + uint64(len(tx.Operations)) + uint64(tx.ID[0]) + uint64(tx.Sender[len(tx.Sender)-1])
+	}
+	for _, tx := range txs {
+		if len(tx.Operations) > 0 && len(tx.Operations[0].Body) > 0 {
+			body := tx.Operations[0].Body
+			sum += uint64(body[0] + body[len(body)-1])
+		}
+	}
+	return sum
 }
 
 // prepare decodes a transaction, and collects what it will touch.

@@ -28,6 +28,8 @@ type Draft struct {
 	*workspace
 	// replaced lists the nodes that a commit leaves behind.
 	replaced nodes
+	// last is the entry that was last read or written, unless its leaf is none. A write mostly follows a read of its key.
+	last place
 }
 
 // A workspace holds a draft's lists. One draft hands it on to the next, so a block allocates nothing.
@@ -106,7 +108,14 @@ type place struct {
 }
 
 func (d *Draft) locate(key []byte) place {
-	v, tag := d.open(), tagOf(key)
+	if v := d.open(); v.leafWith(d.last.leaf, key) == nil {
+		d.last = d.search(key)
+	}
+	return d.last
+}
+
+func (d *Draft) search(key []byte) place {
+	v, tag := &d.view, tagOf(key)
 	for layer := d; layer != nil; layer = layer.parent {
 		for number := range layer.changed.candidates(tag) {
 			if c := &layer.changes[number-1]; bytes.Equal(v.leaf(c.newest).key(), key) {
@@ -204,6 +213,7 @@ func (d *Draft) Set(key, value, old []byte) (previous []byte, existed bool) {
 	former := c.newest
 	c.newest, c.deleted = d.tree.arena.newLeaf(key, value), false
 	d.release(c, former)
+	d.last.leaf = c.newest
 	return old, existed
 }
 
@@ -214,6 +224,7 @@ func (d *Draft) Delete(key, old []byte) (previous []byte, existed bool) {
 		return old, false
 	}
 	d.write(at, true).deleted = true
+	d.last = place{}
 	return append(old, d.view.value(d.view.leaf(at.leaf))...), true
 }
 
@@ -222,6 +233,7 @@ func (d *Draft) write(at place, reshapes bool) *change {
 	if at.change == 0 {
 		at.change = d.addChange(change{tag: at.tag, newest: at.leaf, linked: at.leaf, committed: at.leaf})
 	}
+	d.last = place{tag: at.tag, change: at.change, leaf: at.leaf}
 	number := at.change - 1
 	c := &d.changes[number]
 	if c.written = true; !c.waiting {

@@ -52,7 +52,7 @@ func (d *Draft) evict() {
 		return
 	}
 	s.oldEnough, s.visits = max(d.number-p.base.generation, h.minAge), visitsPerNode*len(d.made)+leastVisits
-	h.next = nil
+	h.next, d.last = nil, place{}
 	d.view.root = s.visit(d.view.root, s.from != nil)
 	if h.wasEnough = h.wasEnough || s.excessBytes <= 0; h.next == nil {
 		*h = hand{lapStart: d.number, minAge: (d.number - min(h.lapStart, d.number)) / 2, isPressed: !h.wasEnough && h.minAge <= d.number-p.base.generation}

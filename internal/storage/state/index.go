@@ -66,6 +66,14 @@ func (x *index) candidates(tag uint32) iter.Seq[uint32] {
 	}
 }
 
+// first returns the first of the candidates, or 0.
+func (x *index) first(tag uint32) uint32 {
+	for number := range x.candidates(tag) {
+		return number
+	}
+	return 0
+}
+
 func (x *index) prefetch(tag uint32) {
 	if at := x.home(tag); at < len(x.slots) {
 		x.prefetched += x.slots[at].tag

@@ -23,28 +23,43 @@ func count(condition bool) int {
 // Prefetch brings the entries of some keys into the processor's cache, and reads those that are only
 // on disk side by side. It changes no result.
 func (d *Draft) Prefetch(keys [][]byte) {
-	v, committed := d.open(), &d.tree.leaves
-	var tags [batchWidth]uint32
-	var room [batchWidth]ref
+	d.open()
 	for batch := range slices.Chunk(keys, batchWidth) {
-		for i, key := range batch {
-			tags[i] = tagOf(key)
-		}
-		for _, tag := range tags[:len(batch)] {
-			committed.prefetch(tag)
-			d.changed.prefetch(tag)
-		}
-		leaves := room[:0]
-		for _, tag := range tags[:len(batch)] {
-			for node := range committed.candidates(tag) {
-				leaves = append(leaves, ref(node))
-				break
-			}
-		}
-		v.prefetchLeaves(leaves)
+		d.prefetchEntries(batch)
 	}
 	if d.tree.paging != nil && !d.isSealed {
 		d.fetch(slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return !d.locate(key).mayBeOnDisk }))
+	}
+}
+
+// prefetchEntries takes each step for all keys before the next: their slots, their changes, and their leaves.
+func (d *Draft) prefetchEntries(keys [][]byte) {
+	var tags, changes [batchWidth]uint32
+	var room [batchWidth]ref
+	for i, key := range keys {
+		tags[i] = tagOf(key)
+	}
+	for _, tag := range tags[:len(keys)] {
+		d.tree.leaves.prefetch(tag)
+		d.changed.prefetch(tag)
+	}
+	changed, leaves := changes[:0], room[:0]
+	for _, tag := range tags[:len(keys)] {
+		if number := d.changed.first(tag); number != 0 {
+			changed = append(changed, number)
+		} else if node := d.tree.leaves.first(tag); node != 0 {
+			leaves = append(leaves, ref(node))
+		}
+	}
+	unchanged := len(leaves)
+	for _, number := range changed {
+		leaves = append(leaves, d.changes[number-1].newest)
+	}
+	d.view.prefetchLeaves(leaves)
+	if unchanged > 0 {
+		// A first write of a key takes a free leaf, most likely of the size that it had.
+		free := d.tree.arena.freeLeaves[unitsFor(d.view.leaf(leaves[0]).size())]
+		d.view.prefetchLeaves(free[len(free)-min(len(free), unchanged):])
 	}
 }
 
