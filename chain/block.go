@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"slices"
 
 	"harbor/codec"
+	"harbor/internal/shorthash"
 )
 
 // A Header commits to a block and to everything that executing it gave.
@@ -131,13 +131,7 @@ func TxsOffset(body []byte, txs [][]byte) int {
 }
 
 // HashBody returns what a header calls a body's bytes.
-func HashBody(raw []byte) (sum Hash) {
-	hasher := sha256.New()
-	hasher.Write(labelled("body"))
-	hasher.Write(raw)
-	hasher.Sum(sum[:0])
-	return sum
-}
+func HashBody(raw []byte) Hash { return shorthash.SumAfter(labelled("body"), raw) }
 
 // A Block is a header and its body's bytes.
 type Block struct {

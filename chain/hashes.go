@@ -1,8 +1,6 @@
 package chain
 
 import (
-	"crypto/sha256"
-
 	"harbor/internal/shorthash"
 )
 
@@ -20,7 +18,7 @@ type hashBatch struct {
 func (b *hashBatch) put(place int, prefix, content []byte) {
 	size := len(prefix) + len(content)
 	if b.isLong[place] = size > shorthash.MaxBytes; b.isLong[place] {
-		b.long[place] = sha256.Sum256(append(append(make([]byte, 0, 512), prefix...), content...))
+		b.long[place] = shorthash.Sum(append(append(make([]byte, 0, 512), prefix...), content...))
 		b.short[place].Reset(0)
 		return
 	}

@@ -2,12 +2,12 @@ package chain
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"harbor/internal/shorthash"
 )
 
 // A PublicKey is an Ed25519 public key. Its text form is hexadecimal.
@@ -71,7 +71,7 @@ func (k PublicKey) CheckStrong() error {
 
 // Address returns the account that the key controls.
 func (k PublicKey) Address() Address {
-	digest := sha256.Sum256(append(append(make([]byte, 0, 1+len(k)), addressTag...), k[:]...))
+	digest := shorthash.Sum(append(append(make([]byte, 0, 1+len(k)), addressTag...), k[:]...))
 	return Address(digest[:len(Address{})])
 }
 

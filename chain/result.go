@@ -1,12 +1,12 @@
 package chain
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"math/bits"
 
 	"harbor/codec"
+	"harbor/internal/shorthash"
 )
 
 // A Result is what one transaction did. A block's last result has a zero Tx, and holds the events
@@ -44,11 +44,11 @@ var leafTag, pairTag = []byte{0}, []byte{1}
 
 // HashResult returns the leaf for a result's bytes.
 func HashResult(encoded []byte) Hash {
-	return sha256.Sum256(append(append(make([]byte, 0, 256), leafTag...), encoded...))
+	return shorthash.Sum(append(append(make([]byte, 0, 256), leafTag...), encoded...))
 }
 
 func hashPair(left, right Hash) Hash {
-	return sha256.Sum256(append(append(append(make([]byte, 0, 65), pairTag...), left[:]...), right[:]...))
+	return shorthash.Sum(append(append(append(make([]byte, 0, 65), pairTag...), left[:]...), right[:]...))
 }
 
 // NewResultTree builds the tree over one or more encoded results.

@@ -5,3 +5,5 @@ package shorthash
 func pairsUsable() bool { return false }
 
 func sumPair(_, _ *Message) { panic("shorthash: this build has no code for pairs") }
+
+func clearUpperHalves() {}

@@ -1,4 +1,4 @@
-// Package shorthash computes the SHA-256 of many short messages together.
+// Package shorthash computes SHA-256 faster than the library alone, above all for many short messages together.
 package shorthash
 
 import (

@@ -13,8 +13,8 @@ import (
 const (
 	// leastRate, in bytes a second, is the slowest at which an answer counts as arriving.
 	leastRate = 16 << 10
-	// mostCounted keeps a node that never finishes from holding a call for ever.
-	mostCounted = api.MaxResponseBytes
+	// mostCounted keeps a node that never finishes from holding a call for ever. The rest of a longer answer must come within the patience.
+	mostCounted = api.MaxResponseBytes / 2
 	// brokenOffAfter is a little under the time after which a node breaks off an answer. One that fails sooner did not lack the link.
 	brokenOffAfter = 45 * time.Second
 	// longestTry bounds what junk can cost. It has room for a page that is broken off, and then a smaller one.

@@ -2,12 +2,12 @@ package state
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"unsafe"
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/shorthash"
 )
 
 // A ref names a node: a branch by its number, or a leaf by its offset in units of leafUnit.
@@ -231,7 +231,7 @@ func (a *arena) placeBranch() ref {
 // newLeaf stores a copy of an entry.
 func (a *arena) newLeaf(key, value []byte) ref {
 	if len(value) > maxSmallValue {
-		return a.newLargeLeaf(key, blob{value: bytes.Clone(value)[:len(value):len(value)], digest: sha256.Sum256(value)})
+		return a.newLargeLeaf(key, blob{value: bytes.Clone(value)[:len(value):len(value)], digest: shorthash.Sum(value)})
 	}
 	return a.placeLeaf(key, uint16(len(value)), value)
 }

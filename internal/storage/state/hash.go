@@ -6,6 +6,7 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/shorthash"
 )
 
 // The first byte of what is hashed. The tree of a block's results uses 0 and 1.
@@ -20,7 +21,7 @@ const (
 const maxSmallValue = 256
 
 // emptyRoot is the root of a tree without entries.
-var emptyRoot chain.Hash = sha256.Sum256(nil)
+var emptyRoot chain.Hash = shorthash.Sum(nil)
 
 // A branchInput is what a branch's hash covers: its kind, its position and its children's hashes.
 type branchInput [3 + 2*sha256.Size]byte
@@ -36,7 +37,7 @@ func hashBranch(at position, left, right *chain.Hash) chain.Hash {
 	var input branchInput
 	input.setPosition(at)
 	*input.child(0), *input.child(1) = *left, *right
-	return sha256.Sum256(input[:])
+	return shorthash.Sum(input[:])
 }
 
 // entryInputHead is how much of what an entry's hash covers comes before its key.
@@ -49,7 +50,7 @@ func appendEntryInput(out []byte, kind byte, key, content []byte) []byte {
 // hashEntry hashes a key with its small value, or with the digest of its large one.
 func hashEntry(kind byte, key, content []byte) chain.Hash {
 	var input [entryInputHead + app.MaxKeyBytes + maxSmallValue]byte
-	return sha256.Sum256(appendEntryInput(input[:0], kind, key, content))
+	return shorthash.Sum(appendEntryInput(input[:0], kind, key, content))
 }
 
 // hashValue hashes a key with its whole value, of either size.
@@ -57,7 +58,7 @@ func hashValue(key, value []byte) chain.Hash {
 	if len(value) <= maxSmallValue {
 		return hashEntry(hashedSmallEntry, key, value)
 	}
-	digest := sha256.Sum256(value)
+	digest := shorthash.Sum(value)
 	return hashEntry(hashedLargeEntry, key, digest[:])
 }
 

@@ -1,12 +1,12 @@
 package state
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/shorthash"
 	"harbor/internal/storage/pagestore"
 )
 
@@ -152,7 +152,7 @@ func (p *packer) appendEntry(out, key, value []byte) []byte {
 		return append(appendLeafStart(out, key, uint16(len(value))), value...)
 	}
 	page := append(appendLeafStart(nil, key, largeMark), value...)
-	return withProofBytes(appendStub(out, key, wholeKey, p.writer.Add(classValue, page), new(chain.Hash(sha256.Sum256(value)))), page)
+	return withProofBytes(appendStub(out, key, wholeKey, p.writer.Add(classValue, page), new(chain.Hash(shorthash.Sum(value)))), page)
 }
 
 // commit makes the pages durable, if they and the leaves that are in none have the wanted root.

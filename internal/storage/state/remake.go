@@ -2,10 +2,10 @@ package state
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"slices"
 
 	"harbor/chain"
+	"harbor/internal/shorthash"
 	"harbor/internal/storage/pagestore"
 )
 
@@ -42,7 +42,7 @@ func appendUnstored(out run, key, value []byte) run {
 	if len(value) <= maxSmallValue {
 		return append(appendLeafStart(out, key, uint16(len(value))), value...)
 	}
-	return appendStub(out, key, wholeKey, 0, new(chain.Hash(sha256.Sum256(value))))
+	return appendStub(out, key, wholeKey, 0, new(chain.Hash(shorthash.Sum(value))))
 }
 
 // write gives large values new pages if the damage has taken the numbers of their old ones, which then stay unused.
