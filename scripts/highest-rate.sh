@@ -12,10 +12,11 @@
 # as FIRST:LAST:STEP. Each lasts STEP seconds (8), of which the first RAMP (2) lead up to it. The first runs twice, to warm up.
 #
 # ACCOUNTS is 1000000, and LAYOUT has more flags for `harbor-lab layout`. Homes go under TMPDIR. AUDIT=0 skips the audit.
-# KEEP names a folder for the logs and figures, and PROFILE a rate at which v0's nodes save a profile there.
+# KEEP names a folder for the logs, the files for `harbor-lab report`, and highest.txt, which shows where the time went at the highest rate.
+# PROFILE is a rate at which v0's nodes save a profile there.
 # shellcheck disable=SC2086 # LAYOUT is meant to split.
 set -euo pipefail
-[ $# -ge 5 ] || { sed -n '2,/^# KEEP/s/^# \?//p' "$0" >&2 && exit 2; }
+[ $# -ge 5 ] || { sed -n '2,/^# PROFILE/s/^# \?//p' "$0" >&2 && exit 2; }
 programs=$1 load_cores=$3 ledgers=$4 step=${STEP:-8} ramp=${RAMP:-2} lab_program=${LAB:-$(dirname "$0")/../bin/harbor-lab}
 read -ra cores <<<"$2"
 [ ${#cores[@]} -gt 1 ] || cores=("$2" "$2" "$2" "$2")
@@ -40,28 +41,35 @@ for i in "${!cores[@]}"; do
   taskset -c "${cores[i]}" "$programs/harbor" validator run --home "$HARBOR_HOME/devnet/v$i" >"$out/v$i.log" 2>&1 &
   started+=($!)
 done
-lab load "${chosen[@]}" --rate 20 --duration 2s >/dev/null
+lab load "${chosen[@]}" --rate 20 --duration 1s >/dev/null 2>&1
+taskset -c "$load_cores" "$lab_program" record --out "$out/host" &
+recorder=$! && started+=($!)
 
-# The load derives its keys meanwhile.
-start=$(($(date +%s) + 2 + ${ACCOUNTS:-1000000} / 40000 / $(taskset -c "$load_cores" nproc))) number=0
-for rate in ${rates//,/ }; do
-  from=$((start + number * step + ramp)) number=$((number + 1))
-  taskset -c "$load_cores" "$lab_program" usage --start $from --duration $((step - ramp))s --json >"$out/usage.$from" 2>/dev/null &
-  started+=($!)
-  if [ $number -gt 1 ] && [ "$(jq -n "$rate * $ledgers | round")" = "${PROFILE:-}" ]; then
-    (sleep $((from - $(date +%s))) && lab profile cpu --validator v0 "${chosen[@]}" --duration $((step - ramp))s --out "$out") >/dev/null &
-  fi
-done
-lab load "${chosen[@]}" --climb "$rates" --duration "${step}s" --ramp "${ramp}s" --start $start --drain 15s \
-  --history "$work/history" --summary "$out/load.summary" --json "${@:6}" >"$out/load.json"
+# The load says when it begins, which is once it has derived its keys.
+profile_once_due() {
+  local number line
+  number=$(jq -n "[$rates] | map(. * $ledgers | round) | rindex(${PROFILE:-0}) // empty")
+  while read -r line; do
+    if [[ $line != loading* ]]; then
+      echo "$line" >&2
+    elif [ -n "$number" ]; then
+      sleep $((number * step + ramp + 1))
+      lab profile cpu --validator v0 "${chosen[@]}" --duration $((step - ramp - 1))s --out "$out" >/dev/null
+    fi
+  done
+}
+{ lab load "${chosen[@]}" --climb "$rates" --duration "${step}s" --ramp "${ramp}s" --drain 15s \
+  --history "$work/history" --summary "$out/load.summary" --json "${@:6}" >"$out/load.json"; } 2>&1 | profile_once_due
+kill $recorder && wait $recorder
 
+report_from() { lab report --from "$1" --to $(($(date -d "$1" +%s) + step - ramp)) "${@:2}" "$out"/{load.summary,host.traces,host.usage}; }
 cost_of() {
-  jq -r --argjson rate "$2" '.average_validator | "\(.cores * 1e7 / $rate | round / 10) µs a transaction, " +
-    "\(.cores * 100 | round / 100) cores and \(.memory_bytes / 1048576 | round) MiB a validator"' "$out/usage.$(date -d "$1" +%s)"
+  report_from "$1" --json | jq -r '.time.machines.gauges | map({(.name): .}) | add | def two: . * 100 | round / 100;
+    "\(.["µs a transaction"].median // 0 | two) µs a transaction, \(.["cores idle"].median | two) cores idle and \(.MiB.most) MiB a validator"'
 }
 jq -r '.climb.steps[] | "\(.from) \(.rate) p50 \(.p50_ms) ms, p99 \(.p99_ms) ms, \(.unsaved) unsaved"' "$out/load.json" |
-  while read -r from rate waits; do echo "$rate tx/s: ${waits//9007199254740991/endless}; $(cost_of "$from" "$rate")"; done
-jq -r '"the load used \(.generator_us_per_tx) µs a transaction, and fell up to \([.ledgers[].latest_send_ms] | max) ms behind its plan; " +
+  while read -r from rate waits; do echo "$rate tx/s: ${waits//9007199254740991/endless}; $(cost_of "$from")"; done
+jq -r '"the load used \(.generator_us_per_tx // "?") µs a transaction, and fell up to \([.ledgers[].latest_send_ms] | max) ms behind its plan; " +
   "refusals: \([.ledgers[].refusals | to_entries[]] | group_by(.key) | map("\(map(.value) | add) \(.[0].key)"))"' "$out/load.json"
 grep -hE 'ERROR|panic|fatal' "$out"/v*.log | head -n 5 || true
 if [ "${AUDIT:-1}" != 0 ]; then
@@ -70,5 +78,6 @@ if [ "${AUDIT:-1}" != 0 ]; then
   echo "audit, in $SECONDS s: $verdict"
 fi
 read -r from rate p99 < <(jq -r '.climb.highest | "\(.from) \(.rate // 0) \(.p99_ms)"' "$out/load.json")
-[ "$rate" = 0 ] || echo -n "p99 $p99 ms, $(cost_of "$from" "$rate"); "
+[ "$rate" = 0 ] || report_from "$from" >"$out/highest.txt"
+[ "$rate" = 0 ] || echo -n "p99 $p99 ms, $(cost_of "$from"); "
 echo "highest rate: $rate tx/s"

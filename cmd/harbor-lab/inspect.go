@@ -14,6 +14,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
 	"harbor/internal/host/devnet"
+	"harbor/internal/lab/record"
 	"harbor/internal/lab/stages"
 )
 
@@ -37,6 +38,24 @@ func (l lab) traceCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&out, "out", "", "the `file` to write")
+	command.Flags().StringVar(&region, "region", "", "a `name` for where this host is, by which report groups hosts")
+	console.Require(command, "out")
+	return command
+}
+
+func (l lab) recordCommand() *cobra.Command {
+	var out, region string
+	command := &cobra.Command{
+		Use:   "record",
+		Short: "Keep this host's traces and use of its machine until interrupted, for report",
+		Long: `It writes PREFIX.traces and PREFIX.usage every few seconds, so a node that is killed loses only that much of its trace.
+It also times the machine's arithmetic, its round trips to the other validators, and its clock against the first one's.`,
+		Example: "  harbor-lab record --out host --region europe &\n  harbor-lab report run.summary host.traces host.usage",
+		RunE: func(command *cobra.Command, _ []string) error {
+			return record.Run(command.Context(), l.Home, out, region)
+		},
+	}
+	command.Flags().StringVar(&out, "out", "", "the `prefix` of the two files")
 	command.Flags().StringVar(&region, "region", "", "a `name` for where this host is, by which report groups hosts")
 	console.Require(command, "out")
 	return command

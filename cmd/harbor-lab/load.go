@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -113,15 +112,7 @@ func (l lab) load(ctx context.Context, f *loadFlags) (err error) {
 		err = summary.Save(f.summary)
 	}
 	report := summary.Report(summary.Whole(), f.timeline)
-	climbed := run.Climbed()
-	printed := struct {
-		*figures.Report
-		Climb *figures.Climb `json:"climb,omitempty"`
-	}{report, climbed}
-	return cmp.Or(l.Print(printed, func(w io.Writer) {
-		report.Describe(w)
-		climbed.Describe(w)
-	}), err, ctx.Err())
+	return cmp.Or(l.Print(report, report.Describe), err, ctx.Err())
 }
 
 // setSteps turns the rates of --climb into multiples of the first.

@@ -35,7 +35,7 @@ func (l lab) root() *cobra.Command {
   harbor-lab audit --history run.history`,
 	}
 	root.AddCommand(l.loadCommand(), l.reportCommand(), l.faultCommand(), l.burstCommand(), l.auditCommand(), l.scenarioCommand(), l.simCommand(), l.witnessCommand(), l.layoutCommand(), l.usageCommand())
-	root.AddCommand(l.readCommand(), l.traceCommand(), l.profileCommand(), l.examCommand())
+	root.AddCommand(l.readCommand(), l.traceCommand(), l.recordCommand(), l.profileCommand(), l.examCommand())
 	return root
 }
 

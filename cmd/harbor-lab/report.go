@@ -4,13 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
+	"harbor/internal/lab/breakdown"
 	"harbor/internal/lab/figures"
 	"harbor/internal/lab/stages"
+	"harbor/internal/lab/usage"
 )
 
 type reportFlags struct {
@@ -23,9 +26,9 @@ func (l lab) reportCommand() *cobra.Command {
 	var f reportFlags
 	command := &cobra.Command{
 		Use:   "report FILE...",
-		Short: "Merge a load's summaries and the nodes' traces, and show them over a window",
+		Short: "Merge a load's summaries and the hosts' records, and show where the time went",
 		Example: `  harbor-lab report hosts/*/share.summary
-  harbor-lab report --from 120s --to 150s --timeline hosts/*/share.summary hosts/*/host.traces`,
+  harbor-lab report --from 120s --to 150s --timeline hosts/*/share.summary hosts/*/host.traces hosts/*/host.usage`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, paths []string) error { return l.report(&f, paths) },
 	}
@@ -36,17 +39,29 @@ func (l lab) reportCommand() *cobra.Command {
 	return command
 }
 
-func (l lab) report(f *reportFlags, paths []string) error {
-	var summaries []string
-	var nodes []stages.Node
+// sortFiles reads the traces and the machines' records. Any other file is taken for a summary.
+func sortFiles(paths []string) (summaries []string, nodes []stages.Node, machines []usage.Machine, _ error) {
 	for _, path := range paths {
 		traced, err := stages.Load(path)
+		nodes = append(nodes, traced...)
 		if errors.Is(err, stages.ErrNotTraces) {
+			var recorded []usage.Machine
+			recorded, err = usage.Load(path)
+			machines = append(machines, recorded...)
+		}
+		if errors.Is(err, usage.ErrNotMachines) {
 			summaries = append(summaries, path)
 		} else if err != nil {
-			return err
+			return nil, nil, nil, err
 		}
-		nodes = append(nodes, traced...)
+	}
+	return summaries, nodes, machines, nil
+}
+
+func (l lab) report(f *reportFlags, paths []string) error {
+	summaries, nodes, machines, err := sortFiles(paths)
+	if err != nil {
+		return err
 	}
 	summary, err := figures.Load(summaries...)
 	if err != nil {
@@ -62,19 +77,26 @@ func (l lab) report(f *reportFlags, paths []string) error {
 	}
 	var merged struct {
 		*figures.Report
-		Traces *stages.Report `json:"traces,omitempty"`
+		Traces *stages.Report   `json:"traces,omitempty"`
+		Time   *breakdown.Table `json:"time,omitempty"`
 	}
 	if len(summaries) > 0 {
 		merged.Report = summary.Report(window, f.timeline)
+		// Idle ledgers would hide the figures of the loaded ones.
+		nodes = slices.DeleteFunc(nodes, func(n stages.Node) bool { return merged.Ledger(n.Ledger).Sent == 0 })
 	}
 	if len(nodes) > 0 {
 		merged.Traces = stages.Merge(nodes, stages.Query{Window: window, Slowest: int(f.slowest)})
+		held := figures.Window{From: max(window.From, whole.From), To: min(window.To, whole.To)}
+		merged.Time = breakdown.Of(breakdown.Run{Window: held, Load: merged.Report, Nodes: nodes, Machines: machines})
 	}
 	return l.Print(merged, func(w io.Writer) {
 		if merged.Report != nil {
 			merged.Describe(w)
 		}
 		if merged.Traces != nil {
+			fmt.Fprintln(w)
+			merged.Time.Describe(w, whole.From)
 			fmt.Fprintln(w)
 			merged.Traces.Describe(w, whole.From)
 		}

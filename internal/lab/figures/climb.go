@@ -13,39 +13,52 @@ type Climb struct {
 	Highest *Step `json:"highest"`
 }
 
-// A Step has one rate of all ledgers together, and the waits of the worst.
-type Step struct {
+// A PlannedStep is one rate of all ledgers and shares together, and the span in which it is judged.
+type PlannedStep struct {
 	Rate uint64 `json:"rate"`
 	Window
+}
+
+// A Step has the waits of the worst ledger.
+type Step struct {
+	PlannedStep
 	Waits
 	Unsaved uint64 `json:"unsaved"`
-	// Held means that everything was saved, with a p99 within the bound.
+	// Held means that all was sent and saved, with a p99 within the bound.
 	Held bool `json:"held"`
 }
 
-// Add judges the next step.
-func (c *Climb) Add(rate uint64, report *Report) {
-	step, isSilent := Step{Rate: rate, Window: report.Window}, false
-	for _, l := range report.Ledgers {
-		step.Waits = Waits{max(step.P50Ms, l.P50Ms), max(step.P99Ms, l.P99Ms), max(step.MaxMs, l.MaxMs)}
-		step.Unsaved, isSilent = step.Unsaved+l.Sent-l.Saved, isSilent || l.Sent == 0
+// climb judges the steps that ran to their end. It is nil for a steady load.
+func (s *Summary) climb() *Climb {
+	if len(s.Steps) == 0 {
+		return nil
 	}
-	step.Held = step.P99Ms <= c.BoundMs && step.Unsaved == 0 && !isSilent
-	if step.Held && !c.hasBroken() {
-		c.Highest = &step
+	c := &Climb{BoundMs: s.BoundMs, Steps: []Step{}}
+	for _, planned := range s.Steps {
+		if planned.To > s.End {
+			break
+		}
+		step, sent := Step{PlannedStep: planned}, uint64(0)
+		for _, ledger := range s.Ledgers {
+			span := s.span(ledger, nil, planned.Window)
+			step.Waits, step.Unsaved, sent = step.orWorse(span.Waits), step.Unsaved+span.Sent-span.Saved, sent+span.Sent
+		}
+		// A share that has seen a step break sends no more, which eases the next for the others.
+		due := float64(planned.Rate*s.Merged) / float64(s.Shares) * planned.To.Since(planned.From).Std().Seconds()
+		step.Held = step.P99Ms <= c.BoundMs && step.Unsaved == 0 && float64(sent+s.Merged*uint64(len(s.Ledgers))) >= 0.99*due
+		if step.Held && !c.hasBroken() {
+			c.Highest = &step
+		}
+		c.Steps = append(c.Steps, step)
 	}
-	c.Steps = append(c.Steps, step)
+	return c
 }
 
 func (c *Climb) hasBroken() bool {
 	return len(c.Steps) > 0 && (c.Highest == nil || *c.Highest != c.Steps[len(c.Steps)-1])
 }
 
-// Describe writes the steps for a person, and the highest rate last. A nil Climb writes nothing.
-func (c *Climb) Describe(table io.Writer) {
-	if c == nil {
-		return
-	}
+func (c *Climb) describe(table io.Writer) {
 	fmt.Fprintln(table, "\ntx/s\tp50 ms\tp99 ms\tunsaved\theld")
 	for _, s := range c.Steps {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%t\n", s.Rate, Milliseconds(s.P50Ms), Milliseconds(s.P99Ms), s.Unsaved, s.Held)

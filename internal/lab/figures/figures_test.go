@@ -113,16 +113,28 @@ func FuzzSummary(f *testing.F) {
 	})
 }
 
-func TestAClimbsHighestRateIsTheLastBeforeAnyLedgerBreaksOrLeavesOneUnsaved(t *testing.T) {
-	ledger := func(p99, saved uint64) LedgerReport {
-		return LedgerReport{Span: Span{Sent: 1000, Saved: saved, Waits: Waits{P99Ms: p99}}}
-	}
-	good := ledger(1500, 1000)
-	for _, bad := range []LedgerReport{ledger(1501, 1000), ledger(900, 999), {}} {
-		climb := Climb{BoundMs: 1500}
-		for i, second := range []LedgerReport{good, good, bad, good} {
-			climb.Add(uint64(i+1), &Report{Ledgers: []LedgerReport{good, second}})
+func TestAClimbsHighestRateIsTheLastBeforeAnyLedgerIsLateOrShort(t *testing.T) {
+	for name, third := range map[string]func(l *Ledger, at chain.Time){
+		"late":   func(l *Ledger, at chain.Time) { l.second(uint64(at)/1000).Waits.AddMany(1600, 1000) },
+		"unsent": func(l *Ledger, at chain.Time) { l.second(uint64(at)/1000).Waits.AddMany(900, 500) },
+		"unsaved": func(l *Ledger, at chain.Time) {
+			l.second(uint64(at)/1000).Waits.AddMany(900, 999)
+			l.AddWait(at, Endless, "")
+		},
+	} {
+		summary := Summary{Merged: 1, Shares: 1, Start: start, End: start + 4000, BoundMs: 1500}
+		for i := range chain.Time(5) {
+			at := start + 1000*i
+			summary.Steps = append(summary.Steps, PlannedStep{2000, Window{at, at + 1000}})
+			summary.Ledger("quill").second(uint64(at)/1000).Waits.AddMany(1400, 1000)
+			if i == 2 {
+				third(summary.Ledger("tessel"), at)
+			} else if i < 4 {
+				summary.Ledger("tessel").second(uint64(at)/1000).Waits.AddMany(900, 1000)
+			}
 		}
-		require.EqualValues(t, 2, climb.Highest.Rate)
+		climb := summary.Report(summary.Whole(), false).Climb
+		require.Len(t, climb.Steps, 4, name)
+		require.Equal(t, start+1000, climb.Highest.From, name)
 	}
 }

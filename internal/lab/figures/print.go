@@ -51,6 +51,9 @@ func (r *Report) Describe(table io.Writer) {
 		fmt.Fprintf(table, "These figures count %d shares of a load that has %d.\n", r.Merged, r.Shares)
 	}
 	fmt.Fprintf(table, "seed %d, %v from %v\n", r.Seed, r.To.Since(r.From), r.From)
+	if r.Climb != nil {
+		r.Climb.describe(table)
+	}
 }
 
 func (s *Span) cells() string {

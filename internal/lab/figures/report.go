@@ -27,6 +27,10 @@ type Waits struct {
 
 func waitsOf(h *Histogram) Waits { return Waits{h.Quantile(0.5), h.Quantile(0.99), h.MaxMs} }
 
+func (w Waits) orWorse(other Waits) Waits {
+	return Waits{max(w.P50Ms, other.P50Ms), max(w.P99Ms, other.P99Ms), max(w.MaxMs, other.MaxMs)}
+}
+
 // A Span is one ledger's figures over a window.
 type Span struct {
 	Sent uint64 `json:"sent"`
@@ -83,7 +87,8 @@ type Report struct {
 	Ledgers   []LedgerReport `json:"ledgers"`
 	StakeLag  *StakeLag      `json:"stake_lag,omitempty"`
 	Transfers *Transfers     `json:"transfers,omitempty"`
-	// GeneratorMicros is the processor time that the load itself used for a transaction, whatever the window.
+	// These two are of the whole load, whatever the window. GeneratorMicros is the processor time that it used for a transaction.
+	Climb           *Climb  `json:"climb,omitempty"`
 	GeneratorMicros float64 `json:"generator_us_per_tx,omitempty"`
 }
 
@@ -111,7 +116,11 @@ func (s *Summary) Report(window Window, timeline bool) *Report {
 		}
 		report.Ledgers = append(report.Ledgers, line)
 	}
-	report.GeneratorMicros = float64(s.BusyMs*10_000/max(sent, 1)) / 10
+	report.Climb = s.climb()
+	// In a small load, following the ledgers costs more than all transactions.
+	if sent >= 100_000 {
+		report.GeneratorMicros = float64(s.BusyMs*10_000/sent) / 10
+	}
 	return report
 }
 
@@ -121,6 +130,14 @@ func (r *Report) Ledger(name string) LedgerReport {
 		return r.Ledgers[i]
 	}
 	return LedgerReport{Name: name}
+}
+
+// WorstWaits has each figure of the ledger that did worst by it.
+func (r *Report) WorstWaits() (worst Waits) {
+	for _, l := range r.Ledgers {
+		worst = worst.orWorse(l.Waits)
+	}
+	return worst
 }
 
 func byCode(tallies []Tally) map[string]uint64 {

@@ -29,6 +29,9 @@ type Summary struct {
 	Transfers []Second `codec:"added"`
 	// BusyMs is the processor time that the generators themselves used.
 	BusyMs uint64 `codec:"added"`
+	// Steps are those of a climb, each of which must keep a p99 of BoundMs.
+	Steps   []PlannedStep `codec:"added" max:"1024"`
+	BoundMs uint64        `codec:"added"`
 }
 
 // A Ledger is the measurements of one ledger. It is not safe for concurrent use.
@@ -148,7 +151,7 @@ func (s *Summary) AddTransfers(seconds []Second) {
 // Merge adds another share's measurements.
 func (s *Summary) Merge(other *Summary) {
 	if len(s.Ledgers) == 0 {
-		s.Seed, s.Start = other.Seed, other.Start
+		s.Seed, s.Start, s.Steps, s.BoundMs = other.Seed, other.Start, other.Steps, other.BoundMs
 	}
 	s.Merged, s.Shares = s.Merged+other.Merged, max(s.Shares, other.Shares)
 	s.Start, s.End = min(s.Start, other.Start), max(s.End, other.End)

@@ -2,6 +2,7 @@ package load
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ type Climb struct {
 	// Ramp begins each step, or a steady load. In it the rate moves evenly from the one before, or from zero.
 	Ramp time.Duration
 }
+
+const mostSteps = 1024
 
 var steady = []float64{1}
 
@@ -42,6 +45,8 @@ func (c *Config) checkClimb() error {
 		return errors.New("the ramp must be shorter than the duration")
 	case !(slices.Min(multiples) > 0) || !slices.IsSorted(multiples):
 		return errors.New("the rates of a climb must be above zero, and must not fall")
+	case len(c.Steps) > mostSteps:
+		return fmt.Errorf("a climb has at most %d rates", mostSteps)
 	case len(c.Steps) > 0 && (each%time.Second != 0 || c.Ramp%time.Second != 0 || c.Bound <= 0):
 		return errors.New("a climb needs a bound above zero, and a duration and a ramp of whole seconds")
 	}
@@ -78,7 +83,7 @@ func (c *Config) judged(step int) figures.Window {
 	return figures.Window{From: chain.TimeOf(begins.Add(c.Ramp)), To: chain.TimeOf(begins.Add(each))}
 }
 
-// stopOnceBroken looks at each step as soon as all of it should have been saved. It only saves time: Climbed is the judge.
+// stopOnceBroken looks at each step as soon as all of it should have been saved. It only saves time: the report is the judge.
 func (r *Run) stopOnceBroken() {
 	c := &r.config
 	for step, multiple := range c.Steps {
@@ -99,21 +104,13 @@ func (r *Run) stopOnceBroken() {
 	}
 }
 
-// Climbed judges the steps that ran to their end, once Wait has returned. It is nil for a steady load.
-func (r *Run) Climbed() *figures.Climb {
-	c := &r.config
-	if len(c.Steps) == 0 {
-		return nil
-	}
-	climb := &figures.Climb{BoundMs: uint64(c.Bound.Milliseconds())}
+func (c *Config) plannedSteps() (steps []figures.PlannedStep) {
 	for step, multiple := range c.Steps {
 		var rate float64
 		for _, target := range c.Targets {
 			rate += target.Rate * multiple
 		}
-		if window := c.judged(step); window.To <= r.summary.End {
-			climb.Add(uint64(math.Round(rate)), r.summary.Report(window, false))
-		}
+		steps = append(steps, figures.PlannedStep{Rate: uint64(math.Round(rate)), Window: c.judged(step)})
 	}
-	return climb
+	return steps
 }

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"harbor/api"
@@ -20,6 +19,7 @@ import (
 	"harbor/client"
 	"harbor/internal/lab/figures"
 	"harbor/internal/lab/history"
+	"harbor/internal/lab/usage"
 	"harbor/internal/sleep"
 )
 
@@ -134,8 +134,9 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 		return nil, err
 	}
 	config.prepare(ctx)
-	r := &Run{config: config, keyrings: keyrings, busyBefore: processorTime(), started: make(chan struct{}), summary: figures.Summary{
+	r := &Run{config: config, keyrings: keyrings, busyBefore: usage.OwnProcessorTime(), started: make(chan struct{}), summary: figures.Summary{
 		Seed: config.Seed, Merged: 1, Shares: uint64(config.Shares), Start: chain.TimeOf(config.Start),
+		Steps: config.plannedSteps(), BoundMs: uint64(config.Bound.Milliseconds()),
 	}}
 	r.end.Store(config.Start.Add(config.Duration).UnixNano())
 	r.ctx, r.cancel = context.WithCancel(ctx)
@@ -195,15 +196,9 @@ func (r *Run) Wait() *figures.Summary {
 	for _, d := range r.drivers {
 		d.sumTransfers(&r.summary)
 	}
-	r.summary.BusyMs = uint64((processorTime() - r.busyBefore).Milliseconds())
+	r.summary.BusyMs = uint64((usage.OwnProcessorTime() - r.busyBefore).Milliseconds())
 	r.summary.End = max(chain.TimeOf(r.endTime()), r.summary.Start)
 	return &r.summary
-}
-
-func processorTime() time.Duration {
-	var used syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // It fails only for another argument.
-	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 }
 
 func (r *Run) await(deadline time.Time, done func(*driver) bool) {

@@ -9,6 +9,8 @@ import (
 	"io"
 	"os"
 
+	"github.com/google/renameio/v2"
+
 	"harbor/chain"
 	"harbor/internal/engine/trace"
 )
@@ -81,7 +83,7 @@ func (p *packed) unpack() (Node, error) {
 	return node, nil
 }
 
-// Save writes traces to a file.
+// Save writes traces to a file, which is whole at any time.
 func Save(path string, nodes []Node) error {
 	all := make([]packed, len(nodes))
 	for i, node := range nodes {
@@ -90,7 +92,7 @@ func Save(path string, nodes []Node) error {
 	var file bytes.Buffer
 	zipped := gzip.NewWriter(&file)
 	zipped.Name = fileName
-	if err := errors.Join(json.NewEncoder(zipped).Encode(all), zipped.Close(), os.WriteFile(path, file.Bytes(), 0o644)); err != nil {
+	if err := errors.Join(json.NewEncoder(zipped).Encode(all), zipped.Close(), renameio.WriteFile(path, file.Bytes(), 0o644)); err != nil {
 		return fmt.Errorf("cannot write the traces: %w", err)
 	}
 	return nil

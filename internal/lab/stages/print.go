@@ -18,7 +18,7 @@ func (s Spread) String() string {
 
 // Describe writes the report for a person, with tabs between columns. Stamps are shown from start.
 func (r *Report) Describe(w io.Writer, start chain.Time) {
-	fmt.Fprintf(w, "Where the time went, in %d blocks on %d nodes. Times are in ms, as median / p99.\n", r.Blocks, r.Nodes)
+	fmt.Fprintf(w, "By region, in %d blocks on %d nodes. Times are in ms, as median / p99.\n", r.Blocks, r.Nodes)
 	fmt.Fprintf(w, "from the stamp until\t%s\ta quorum's step\n", strings.Join(r.Regions, "\t"))
 	steps := map[string]Spread{}
 	for _, step := range r.Steps {

@@ -111,27 +111,39 @@ type position struct {
 	height uint64
 }
 
-// Merge reports on the traces of many nodes. Each time is corrected by its own host's clock, and a
-// stamp by its leader's.
-func Merge(nodes []Node, query Query) *Report {
-	ahead, power, regions := map[string]int64{}, map[string]uint64{}, map[string]bool{}
+// sightingsIn groups the records of a window by block. Each time is corrected by its own host's clock, and a stamp by its leader's.
+func sightingsIn(nodes []Node, window figures.Window) map[position][]sighting {
+	ahead, seen := map[string]int64{}, map[position][]sighting{}
 	for _, node := range nodes {
 		ahead[node.Validator] = node.AheadMs
-		power[node.Ledger] += node.Power
-		if node.Region != "" {
-			regions[node.Region] = true
-		}
 	}
-	seen := map[position][]sighting{}
 	for i := range nodes {
 		node := &nodes[i]
 		for j := range node.Blocks {
-			if b := &node.Blocks[j]; b.Stamp >= query.Window.From && b.Stamp < query.Window.To {
+			if b := &node.Blocks[j]; b.Stamp >= window.From && b.Stamp < window.To {
 				at := position{node.Ledger, b.Height}
 				seen[at] = append(seen[at], sighting{b, node, ahead[b.Leader] - int64(b.Stamp) - node.AheadMs})
 			}
 		}
 	}
+	return seen
+}
+
+// earliest returns a record of the first round. A node that fetched the block may hold a certificate of a later one.
+func earliest(sightings []sighting) sighting {
+	return slices.MinFunc(sightings, func(a, b sighting) int { return cmp.Compare(a.Round, b.Round) })
+}
+
+// Merge reports on the traces of many nodes.
+func Merge(nodes []Node, query Query) *Report {
+	power, regions := map[string]uint64{}, map[string]bool{}
+	for _, node := range nodes {
+		power[node.Ledger] += node.Power
+		if node.Region != "" {
+			regions[node.Region] = true
+		}
+	}
+	seen := sightingsIn(nodes, query.Window)
 	report := &Report{Nodes: len(nodes), Blocks: len(seen), Regions: append([]string{Everywhere}, slices.Sorted(maps.Keys(regions))...)}
 	report.addStages(seen, query.Absent)
 	blocks := []Block{}
@@ -194,8 +206,7 @@ func (r *Report) addSteps(blocks []Block) {
 
 // quorumOf follows over two thirds of the power through the stages, unless too few nodes have the block.
 func quorumOf(at position, sightings []sighting, total uint64) (Block, bool) {
-	// A node that fetched the block may hold a certificate of a later round than the first.
-	first := slices.MinFunc(sightings, func(a, b sighting) int { return cmp.Compare(a.Round, b.Round) })
+	first := earliest(sightings)
 	block := Block{Ledger: at.ledger, Height: at.height, Round: first.Round, Leader: first.Leader, Txs: first.Txs, Stamp: first.Stamp}
 	var dues []int64
 	for _, one := range sightings {
