@@ -139,7 +139,7 @@ func (p *Proposer) Advance(h *height.Height, alarm *pace.Alarm) bool {
 		return false
 	}
 	if t.Place == 0 {
-		p.greet(h, t, alarm.Now)
+		p.greet(h, t)
 	}
 	var cut lead.Cut
 	moment, quickAt := p.plan(h, t, alarm.Now)
@@ -159,7 +159,7 @@ func (p *Proposer) Advance(h *height.Height, alarm *pace.Alarm) bool {
 	} else if quickAt != pace.Never {
 		cut.Haste = max(cut.Haste, spread.Late)
 	}
-	p.dealCut(h, t, cut, isQuick, alarm.Now)
+	p.dealCut(h, t, cut, isQuick)
 	if p.Window.Raise(h.RoundStart(), alarm.Now); cut.Ends {
 		if t.End(); isQuick || t.Place > 0 {
 			p.outline(h, t, isQuick, alarm.Now)
@@ -169,13 +169,13 @@ func (p *Proposer) Advance(h *height.Height, alarm *pace.Alarm) bool {
 }
 
 // greet goes before any part that helpers bring long before the proposal. Whoever has such a part alone takes its link for cut.
-func (p *Proposer) greet(h *height.Height, t ahead.Target, now time.Duration) {
+func (p *Proposer) greet(h *height.Height, t ahead.Target) {
 	if t.Stream().Len() == 0 && p.Pace.Greets() {
-		p.deal(h, t, &verify.Part{}, peerset.Helpers{}, spread.Early, now)
+		p.deal(h, t, &verify.Part{}, peerset.Helpers{}, spread.Early)
 	}
 }
 
-func (p *Proposer) dealCut(h *height.Height, t ahead.Target, cut lead.Cut, isQuick bool, now time.Duration) {
+func (p *Proposer) dealCut(h *height.Height, t ahead.Target, cut lead.Cut, isQuick bool) {
 	next, stamp := &verify.Part{Checked: true}, h.Stamp
 	if isQuick {
 		next.Opening = p.quickOpening(h)
@@ -189,23 +189,20 @@ func (p *Proposer) dealCut(h *height.Height, t ahead.Target, cut lead.Cut, isQui
 	next.Txs = slices.DeleteFunc(mempool.TxsOf(cut.Entries), func(tx *chain.Tx) bool { return tx.Guard.Expiry < stamp })
 	hasContents := cut.Opens || len(next.Txs) > 0
 	if hasContents && !cut.Ends {
-		p.greet(h, t, now)
+		p.greet(h, t)
 	}
 	if hasContents || !cut.Ends {
-		p.deal(h, t, next, p.helpers(h, t.Place, hasJustSigned), cut.Haste, now)
+		p.deal(h, t, next, p.helpers(h, t.Place, hasJustSigned), cut.Haste)
 	}
 }
 
-func (p *Proposer) deal(h *height.Height, t ahead.Target, next *verify.Part, helpers peerset.Helpers, haste spread.Haste, now time.Duration) {
+func (p *Proposer) deal(h *height.Height, t ahead.Target, next *verify.Part, helpers peerset.Helpers, haste spread.Haste) {
 	round := h.Round
-	err := t.Deal(next, helpers, haste, now, func(letters []outbox.Letter) {
+	t.Deal(next, helpers, haste, func(letters []outbox.Letter) {
 		if t.Block != round.Block || h.Round == round && !h.Saving {
 			p.Router.Deal(t.Stream(), p.Window.Time(letters))
 		}
 	})
-	if err != nil {
-		p.Fail(fmt.Errorf("cutting block %d: %w", t.Stream().Position().Height, err))
-	}
 }
 
 // opening stamps the block with the time at which it will be due.

@@ -186,32 +186,34 @@ func (b *Block) Stamp(stage *chain.Time) {
 
 // Deal sends this leader's next part, whose transactions it has checked. One that holds nothing is a
 // sign of life.
-func (b *Block) Deal(part *verify.Part, helpers peerset.Helpers, haste spread.Haste, now time.Duration, send func([]outbox.Letter)) error {
-	var data []byte
-	if contents := (wire.Contents{Opening: part.Opening}); part.Opening != nil || len(part.Txs) > 0 {
-		for _, tx := range part.Txs {
-			contents.Txs = append(contents.Txs, tx.Raw)
+func (b *Block) Deal(part *verify.Part, helpers peerset.Helpers, haste spread.Haste, send func([]outbox.Letter)) {
+	finder := b.config.Past.finder(b.stream.Position())
+	encode := func() []byte {
+		if part.Opening == nil && len(part.Txs) == 0 {
+			return nil
 		}
-		var finder compact.Finder
-		// A reference counts back from the parent.
-		if b.parent.Head.Gap() == 0 {
-			finder = b.config.Past.finder(b.stream.Position().Round)
+		contents := wire.Contents{Opening: part.Opening, Txs: make([][]byte, len(part.Txs))}
+		for i, tx := range part.Txs {
+			contents.Txs[i] = tx.Raw
 		}
-		data = contents.Encode(finder)
+		return contents.Encode(finder)
 	}
 	b.put(b.stream.Len(), part)
 	b.hasTxs = b.hasTxs || len(part.Txs) > 0
 	b.Stamp(&b.Trace.FirstPart)
-	return b.stream.Deal(data, helpers, haste, now, send)
+	b.stream.Deal(spread.Hand{Encode: encode, TxBytes: bytesOf(part), Helpers: helpers, Haste: haste}, send)
 }
 
 func (b *Block) put(number int, part *verify.Part) {
 	b.run.Put(number, part)
-	bytes := 0
+	b.config.OnPart(bytesOf(part))
+}
+
+func bytesOf(part *verify.Part) (bytes int) {
 	for _, tx := range part.Txs {
 		bytes += len(tx.Raw)
 	}
-	b.config.OnPart(bytes)
+	return bytes
 }
 
 // End says that this leader has dealt its last part.

@@ -81,7 +81,7 @@ type decoded struct {
 
 func (b *Block) check(whole decoded, certified bool, mostBytes int) {
 	c := &b.config
-	recall := compact.Recall{History: c.Past.history, Read: c.Past.savedBody}
+	recall := compact.Recall{History: c.Past.before(b.stream.Position().Height), Read: c.Past.savedBody}
 	var part *verify.Part
 	var err error
 	b.checking++
@@ -93,8 +93,9 @@ func (b *Block) check(whole decoded, certified bool, mostBytes int) {
 		}
 		part, err = c.Verifier.Part(whole.contents, b.parent, certified)
 	}, func() {
-		c.Past.history = c.Past.history.OrLonger(recall.History)
-		switch b.checking--; {
+		c.Past.lengthen(recall.History)
+		b.checking--
+		switch {
 		case err != nil:
 			b.run.Fail(fmt.Errorf("part %d: %w", whole.number, err))
 		case part == nil:

@@ -122,10 +122,14 @@ func (p *Planner) findFullCommit(h *height.Height) {
 	}
 }
 
-// PrepareToLead has the recent blocks indexed, if this validator will soon make one that refers to them.
+// PrepareToLead has the recent blocks indexed, if this validator will soon make one that refers to them. Quick blocks come too fast for that.
 func (p *Planner) PrepareToLead(h *height.Height) {
-	if h.Self >= 0 && !h.Behind && (h.Leads() || h.LeadsNext()) {
-		p.Past.PrepareToLead(p.Background)
+	switch {
+	case h.Self < 0 || h.Behind || h.Parent.Gap() > 0:
+	case h.Leads():
+		p.Past.PrepareToLead(h.Number, p.Background)
+	case h.LeadsNext():
+		p.Past.PrepareToLead(h.Number+1, p.Background)
 	}
 }
 
@@ -136,6 +140,7 @@ func (p *Planner) NewBlock(h *height.Height, at chain.Position, leader int) *rou
 	blocks := roundblock.Config{
 		Config: spread.Config{
 			Domain: p.Domain, Peers: p.Peers, Pace: p.Pace, BlockBytes: p.Window.OwnBytes, Sending: p.Window.Sending, Work: p.Work,
+			Beside: p.Background, Uptime: p.Uptime, Fail: p.Fail,
 			Sign: func(word []byte, then func(chain.Signature)) { p.Seat.Pen.Seal(set, word, then) },
 		},
 		Verifier: p.Verifier, Background: p.Window.Checking(p.Background), Past: p.Past,
@@ -248,7 +253,7 @@ func (p *Planner) OnFinal(h *height.Height, block *chain.Block, took, detour tim
 		}
 	}
 	h.LastOutlineAt = h.Round.Block.OutlinedAt()
-	p.Past.Add(block.Body)
+	p.Past.Add(block)
 	p.Peers.Judge(append(h.Round.Block.Stream().Chores(), h.Round.Route.Chores()...), p.Uptime())
 	p.Peers.PayForBlock(len(block.Body))
 }

@@ -24,8 +24,8 @@ func coder(needed, total int) (reedsolomon.Encoder, error) {
 		reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1))
 }
 
-// cut completes the word on a part, and makes its shards if it has any.
-func cut(word *wire.BlockPart, data []byte, s shape, helpers []int) (*part, error) {
+// cut makes a part's shards if it has any, and completes the word on it but for their helpers.
+func cut(word *wire.BlockPart, data []byte, s shape) (*part, error) {
 	p := &part{word: word, held: s.total}
 	if s.total == 0 {
 		word.Whole = data
@@ -43,10 +43,17 @@ func cut(word *wire.BlockPart, data []byte, s shape, helpers []int) (*part, erro
 		return nil, err
 	}
 	word.Size, word.Needed = uint32(len(data)), uint8(s.needed)
-	for i, shard := range p.shards {
-		word.Shards = append(word.Shards, wire.ShardName{Hash: hashOf(shard), Helper: uint8(helpers[i])})
+	for _, shard := range p.shards {
+		word.Shards = append(word.Shards, wire.ShardName{Hash: hashOf(shard)})
 	}
 	return p, nil
+}
+
+// assign names the helper of each shard.
+func (p *part) assign(seats []int) {
+	for i, seat := range seats {
+		p.word.Shards[i].Helper = uint8(seat)
+	}
 }
 
 func hashOf(shard []byte) [16]byte {

@@ -20,7 +20,7 @@ func randomBytes(size int) []byte {
 }
 
 func cutInto(t require.TestingT, data []byte, s shape) (sent, gathered *part) {
-	sent, err := cut(new(wire.BlockPart), data, s, make([]int, s.total))
+	sent, err := cut(new(wire.BlockPart), data, s)
 	require.NoError(t, err)
 	gathered, err = expect(sent.word)
 	require.NoError(t, err)

@@ -2,6 +2,7 @@ package spread
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -131,27 +132,62 @@ func (s *Stream) PartBytes() int {
 // FanOut is how long a helper needs to send a shard to everyone.
 func (s *Stream) FanOut() time.Duration { return s.Sending(s.shardBytes() * s.Peers.Members().Len()) }
 
-// Deal hands send the letters that take the leader's next part to everyone, once that is signed. Without
-// data, it is only a sign of life.
-func (s *Stream) Deal(data []byte, helpers peerset.Helpers, haste Haste, now time.Duration, send func([]outbox.Letter)) error {
+// A Hand is a part that its leader is about to deal.
+type Hand struct {
+	// Encode returns its bytes, or nil for a sign of life. It may be called on any goroutine.
+	Encode func() []byte
+	// TxBytes is the size of its transactions.
+	TxBytes int
+	Helpers peerset.Helpers
+	Haste   Haste
+}
+
+// cutAtOnce takes about as long to encode and cut as a job takes to start and end on a busy machine.
+const cutAtOnce = 32 << 10
+
+// Deal numbers the leader's next part, and hands send the letters that take it to everyone, once it is cut and signed.
+// Large parts are cut side by side, so a small one may leave before them.
+func (s *Stream) Deal(hand Hand, send func([]outbox.Letter)) {
 	if s.hasLostHelpers {
-		helpers = s.reachable(helpers)
+		hand.Helpers = s.reachable(hand.Helpers)
 	}
-	shape := shapeOf(len(data), s.shardBytes(), s.Peers.Members().Len(), helpers, haste)
-	fanOut := s.Sending(len(data) / max(shape.needed, 1) * s.Peers.Members().Len())
-	seats := s.dealer.relieve(s.dealer.choose(helpers, shape.total, haste), helpers, fanOut, now)
-	p, err := cut(&wire.BlockPart{Position: s.position, Number: uint8(len(s.parts))}, data, shape, seats)
-	if err != nil {
-		return err
+	word := &wire.BlockPart{Position: s.position, Number: uint8(len(s.parts))}
+	s.Expect(len(s.parts)+1, s.Uptime())
+	s.parts[word.Number].taken = true
+	shardBytes, members := s.shardBytes(), s.Peers.Members().Len()
+	var p *part
+	var err error
+	work := func() {
+		data := hand.Encode()
+		p, err = cut(word, data, shapeOf(len(data), shardBytes, members, hand.Helpers, hand.Haste))
 	}
+	done := func() {
+		if err != nil {
+			s.Fail(fmt.Errorf("cutting block %d: %w", s.position.Height, err))
+		} else {
+			s.handOut(p, hand, send)
+		}
+	}
+	if hand.TxBytes > cutAtOnce {
+		s.Beside(work, done)
+		return
+	}
+	work()
+	done()
+}
+
+func (s *Stream) handOut(p *part, hand Hand, send func([]outbox.Letter)) {
+	now := s.Uptime()
+	fanOut := s.Sending(p.size() / max(int(p.word.Needed), 1) * s.Peers.Members().Len())
+	seats := s.dealer.relieve(s.dealer.choose(hand.Helpers, len(p.shards), hand.Haste), hand.Helpers, fanOut, now)
+	p.assign(seats)
 	in := s.put(p, now)
-	in.taken, in.checked = true, true
+	in.checked = true
 	s.Sign(p.word.Unsigned(), func(signature chain.Signature) {
 		p.word.Signature, in.signed = signature, true
 		send(s.lettersOf(p, seats, now))
-		s.watch(p, seats, helpers, now)
+		s.watch(p, seats, hand.Helpers, now)
 	})
-	return nil
 }
 
 func (s *Stream) lettersOf(p *part, seats []int, now time.Duration) (letters []outbox.Letter) {

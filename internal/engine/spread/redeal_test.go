@@ -11,7 +11,6 @@ import (
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
-	"harbor/internal/engine/trace"
 	"harbor/internal/p2p/peer"
 )
 
@@ -34,10 +33,7 @@ func TestALeaderGivesTheShardsOfHelpersThatAreCutOffToOthers(t *testing.T) {
 		peers.Add(peer.ID{byte(seat)}, []chain.PublicKey{set.Members()[seat].Key}, 0)
 		helpers.Seats = append(helpers.Seats, seat)
 	}
-	s := New(Config{
-		Peers: peers, Pace: pace.New(), Work: new(trace.Work), Sending: func(int) time.Duration { return 0 },
-		Sign: func(_ []byte, then func(chain.Signature)) { then(chain.Signature{}) },
-	}, chain.Position{}, 0)
+	s := leading(peers)
 	seatsOf := func(letters []outbox.Letter) (seats []int) {
 		for _, letter := range letters {
 			seats = append(seats, int(letter.To[0][0]))
@@ -45,7 +41,7 @@ func TestALeaderGivesTheShardsOfHelpersThatAreCutOffToOthers(t *testing.T) {
 		return seats
 	}
 	deal := func() (sent []outbox.Letter) {
-		require.NoError(t, s.Deal(randomBytes(100<<10), helpers, Early, 0, func(letters []outbox.Letter) { sent = letters }))
+		s.Deal(handOf(100<<10, helpers), func(letters []outbox.Letter) { sent = letters })
 		return sent
 	}
 	redealAt := func(now time.Duration) []outbox.Letter { return s.Redeal(new(pace.NewAlarm(now))) }

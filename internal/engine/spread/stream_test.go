@@ -36,16 +36,51 @@ func seating(t *testing.T, count int) (members []chain.Validator, _ *peerset.Set
 	}
 }
 
+// leading returns the stream of a leader in seat 0, whose jobs and signatures take no time.
+func leading(peers *peerset.Set) *Stream {
+	return New(Config{
+		Peers: peers, Pace: pace.New(), Work: new(trace.Work), Sending: func(int) time.Duration { return 0 }, Uptime: func() time.Duration { return 0 },
+		Sign: func(_ []byte, then func(chain.Signature)) { then(chain.Signature{}) }, Beside: func(work, done func()) { work(); done() },
+	}, chain.Position{}, 0)
+}
+
+func handOf(bytes int, helpers peerset.Helpers) Hand {
+	return Hand{Encode: func() []byte { return randomBytes(bytes) }, TxBytes: bytes, Helpers: helpers}
+}
+
+func TestALargePartIsCutByAJobAndKeepsItsNumber(t *testing.T) {
+	_, peers, seat := seating(t, 5)
+	seat(5)
+	s, helpers := leading(peers), peerset.Helpers{Seats: []int{1, 2, 3, 4}}
+	var jobs []func()
+	var numbers []uint8
+	s.Beside = func(work, done func()) { jobs = append(jobs, work, done) }
+	send := func(letters []outbox.Letter) {
+		if m := letters[0].Message; m.Shard != nil {
+			numbers = append(numbers, m.Shard.Of.Number)
+		} else {
+			numbers = append(numbers, m.Part.Number)
+		}
+	}
+	s.Deal(handOf(1<<20, helpers), send)
+	s.Deal(handOf(100, helpers), send)
+	require.Equal(t, []uint8{1}, numbers)
+	require.False(t, s.IsWhole(2))
+	for _, step := range jobs {
+		step()
+	}
+	require.Equal(t, []uint8{1, 0}, numbers)
+	require.True(t, s.IsWhole(2))
+}
+
 func TestAPartThatIsSignedAfterItsHelperHasLeftTheSetGoesToTheOthers(t *testing.T) {
 	_, peers, seat := seating(t, 5)
 	seat(5)
 	var signed func(chain.Signature)
-	s := New(Config{
-		Peers: peers, Pace: pace.New(), Work: new(trace.Work), Sending: func(int) time.Duration { return 0 },
-		Sign: func(_ []byte, then func(chain.Signature)) { signed = then },
-	}, chain.Position{}, 0)
+	s := leading(peers)
+	s.Sign = func(_ []byte, then func(chain.Signature)) { signed = then }
 	var sent []outbox.Letter
-	require.NoError(t, s.Deal(make([]byte, 64<<10), peerset.Helpers{Seats: []int{1, 2, 3, 4}}, Early, 0, func(letters []outbox.Letter) { sent = letters }))
+	s.Deal(handOf(64<<10, peerset.Helpers{Seats: []int{1, 2, 3, 4}}), func(letters []outbox.Letter) { sent = letters })
 	seat(4)
 	signed(chain.Signature{})
 	require.Len(t, sent, 3)
@@ -75,8 +110,9 @@ func TestAHelperPassesOnAShardOfEachQuickBlockButNotAWholeBlocksShare(t *testing
 		for height := range uint64(blocks) {
 			s := New(config, chain.Position{Height: height}, leader.Seat)
 			for number := range uint8(shardsEach) {
-				p, err := cut(&wire.BlockPart{Position: s.Position(), Number: number}, make([]byte, 3*largestShard), shape{3, 5}, []int{0, 2, 3, 4, 5})
+				p, err := cut(&wire.BlockPart{Position: s.Position(), Number: number}, make([]byte, 3*largestShard), shape{3, 5})
 				require.NoError(t, err)
+				p.assign([]int{0, 2, 3, 4, 5})
 				p.word.Signature = key.Sign(chain.PartDigest(s.Domain, p.word.Unsigned()))
 				shard := p.shard(0).Shard
 				shard.PassOn = true
@@ -96,8 +132,9 @@ func TestAPartThatTheLeaderPassedOnForAnotherIsNotItsOwn(t *testing.T) {
 	seat(6)
 	leader := peers.Add(peer.ID{1}, []chain.PublicKey{members[1].Key}, 0)
 	s := New(Config{Peers: peers, Pace: pace.New(), Work: new(trace.Work)}, chain.Position{}, leader.Seat)
-	stale, err := cut(new(wire.BlockPart), make([]byte, largestShard), shape{2, 4}, []int{leader.Seat, 2, 3, 4})
+	stale, err := cut(new(wire.BlockPart), make([]byte, largestShard), shape{2, 4})
 	require.NoError(t, err)
+	stale.assign([]int{leader.Seat, 2, 3, 4})
 	stale.word.Signature = ledgertest.SigningKey(members[5].Name).Sign(chain.PartDigest(s.Domain, stale.word.Unsigned()))
 	_, err = s.OnShard(stale.shard(0).Shard, leader, 0)
 	require.ErrorIs(t, err, ErrUnsigned)

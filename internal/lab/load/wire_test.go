@@ -90,12 +90,12 @@ func (c *wireCost) send(t testing.TB, txs [][]byte, finder compact.Finder, past 
 
 // costOnWire sends some blocks, after so many that fill the history.
 func costOnWire(t testing.TB, b *blocks, before, sent int) (alone, withHistory wireCost) {
-	history, index := compact.HistoryAt(0), new(compact.Index)
+	history, index := compact.HistoryAt(0), compact.NewIndex()
 	for i := range before + sent {
 		body := b.next()
 		if i >= before {
 			alone.send(t, body.Txs, nil, nil)
-			withHistory.send(t, body.Txs, index.Of(history), history)
+			withHistory.send(t, body.Txs, index.Read(history).In(history), history)
 		}
 		history = history.With(body.Encode())
 	}

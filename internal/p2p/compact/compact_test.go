@@ -91,11 +91,11 @@ func requireSame(t require.TestingT, txs [][]byte, list []byte, past Past) {
 
 func TestEveryListComesBackAsItWasWhicheverBlocksTheNodeLeads(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		history, index := HistoryAt(0), &Index{end: 1<<32 - 300}
+		history, index := &History{end: 1<<32 - 300}, NewIndex()
 		for _, txs := range rapid.SliceOfN(rapid.SliceOfN(anyTx, 0, 8), 1, 6).Draw(t, "blocks") {
 			requireSame(t, txs, Encode(txs, nil), nil)
 			if rapid.Bool().Draw(t, "leads") {
-				requireSame(t, txs, Encode(txs, index.Of(history)), history)
+				requireSame(t, txs, Encode(txs, index.Read(history).In(history)), history)
 			}
 			history = history.With(bodyOf(txs...))
 		}
@@ -104,7 +104,7 @@ func TestEveryListComesBackAsItWasWhicheverBlocksTheNodeLeads(t *testing.T) {
 
 func TestTheBytesAreThoseOfTheManual(t *testing.T) {
 	history := HistoryAt(0).With(bodyOf(payment(1, 2)))
-	list := Encode([][]byte{payment(1, 2), payment(1, 2)}, new(Index).Of(history))
+	list := Encode([][]byte{payment(1, 2), payment(1, 2)}, NewIndex().Read(history).In(history))
 	signature := hex.EncodeToString(bytes.Repeat([]byte{0x55}, signatureBytes))
 	require.Equal(t, "9a02"+"02"+"03010101"+
 		"8f01"+"80c0e285e368"+"aabbccdd"+"00"+"09010000010370617915"+"030001"+"9001"+"09"+signature+
@@ -124,7 +124,7 @@ func TestASealedPaymentTakesLittleMoreThanItsSignatures(t *testing.T) {
 	} {
 		// Plain payments in the same list keep their size.
 		history, txs := HistoryAt(0).With(bodyOf(c.tx, payment(7, 8))), slices.Repeat([][]byte{c.tx, payment(7, 8)}, 200)
-		list := Encode(txs, new(Index).Of(history))
+		list := Encode(txs, NewIndex().Read(history).In(history))
 		require.LessOrEqual(t, len(list), 200*(c.most+73), name)
 		requireSame(t, txs, list, history)
 	}
@@ -180,7 +180,7 @@ func TestDecodingAllocatesNothingForEachTransaction(t *testing.T) {
 		txs[i] = payment(i%300, i%400)
 	}
 	history := HistoryAt(0).With(bodyOf(txs[:100]...))
-	list := Encode(txs, new(Index).Of(history))
+	list := Encode(txs, NewIndex().Read(history).In(history))
 	require.Less(t, testing.AllocsPerRun(3, func() { requireSame(t, txs, list, history) }), 12.0)
 }
 
@@ -195,7 +195,7 @@ func TestARestartedNodeReadsOnlyTheBlocksThatItNeedsAndOnlyOnce(t *testing.T) {
 		reads++
 		return log[height]
 	}}
-	index, short := new(Index).Of(history), recall.History
+	index, short := NewIndex().Read(history).In(history), recall.History
 	txs := [][]byte{payment(90, 0)}
 	list := Encode(txs, index)
 	_, err := Decode(list, short)
@@ -222,14 +222,18 @@ func TestARestartedNodeReadsOnlyTheBlocksThatItNeedsAndOnlyOnce(t *testing.T) {
 	require.Len(t, recall.History.bodies, historyBlocks)
 }
 
-func TestAnIndexLagsOnlyByBlocksThatItHasNotRead(t *testing.T) {
-	history, index := HistoryAt(0).With(make([]byte, lagBytes)), new(Index)
-	require.False(t, index.Of(history).Lags())
-	history = history.With(bodyOf(payment(1, 2)))
-	require.True(t, index.Of(history).Lags())
-	index.CatchUp()
-	require.False(t, index.Of(history.With(bodyOf())).Lags())
-	require.Positive(t, index.Find(new(keyOf(1))[:]))
+func TestAnIndexServesHistoriesBeforeAndAfterTheOneThatItHasRead(t *testing.T) {
+	older := HistoryAt(0).With(bodyOf(payment(1, 2)))
+	read := older.With(bodyOf(payment(3, 4)))
+	newer, index := read.With(bodyOf(payment(5, 6))), NewIndex().Read(read)
+	for history, senders := range map[*History][]int{older: {1}, read: {1, 3}, newer: {1, 3}} {
+		for _, sender := range []int{1, 3, 5} {
+			key := keyOf(sender)
+			distance := index.In(history).Find(key[:])
+			require.Equal(t, slices.Contains(senders, sender), distance > 0)
+			require.True(t, distance == 0 || bytes.Equal(key[:], history.At(distance, keyBytes)))
+		}
+	}
 }
 
 func TestAHistoryIsBoundedInBytes(t *testing.T) {
@@ -240,11 +244,14 @@ func TestAHistoryIsBoundedInBytes(t *testing.T) {
 	require.NotNil(t, history.At(6<<20, keyBytes))
 	require.Nil(t, history.At(6<<20+1, keyBytes))
 	require.Nil(t, history.At(3<<20+1, keyBytes), "a value lies within one body")
+	history = history.With(make([]byte, 20<<20))
+	require.NotNil(t, history.At(20<<20, keyBytes), "the newest block is always in reach")
+	require.Nil(t, history.At(20<<20+keyBytes, keyBytes))
 }
 
 func FuzzDecode(f *testing.F) {
 	history := HistoryAt(0).With(bodyOf(payment(1, 2), payment(3, 4)))
-	index := new(Index).Of(history)
+	index := NewIndex().Read(history).In(history)
 	f.Add(Encode([][]byte{payment(1, 4), payment(5, 6), payment(5, 6), payment(5, 6), {1}}, index))
 	for seed := range 8 {
 		f.Add(Encode(rapid.SliceOfN(anyTx, 1, 4).Example(seed), index))

@@ -2,7 +2,8 @@ package compact
 
 import "slices"
 
-// A history reaches back so many blocks, as far as they fit in so many bytes: 29 full seconds of payments.
+// A history reaches back so many blocks, as far as they fit in so many bytes: 29 seconds at 2,000 payments.
+// It holds the newest block whatever its size.
 const (
 	historyBlocks = 64
 	historyBytes  = 8 << 20
@@ -13,6 +14,8 @@ const (
 // It never changes, and may be used on any goroutine.
 type History struct {
 	height uint64
+	// end counts the bytes that this node has added to its histories. It means nothing to another.
+	end uint32
 	// bodies has the newest first, and reaches the distance of each one's first byte.
 	bodies  [][]byte
 	reaches []int
@@ -23,9 +26,12 @@ type History struct {
 // HistoryAt returns the history of a node that holds no body at or below a height.
 func HistoryAt(height uint64) *History { return &History{height: height} }
 
+// Height returns that of the newest block.
+func (h *History) Height() uint64 { return h.height }
+
 // With returns the history after the next block, whose body it keeps.
 func (h *History) With(body []byte) *History {
-	next := &History{height: h.height + 1, bodies: make([][]byte, 0, historyBlocks), reaches: make([]int, 0, historyBlocks)}
+	next := &History{height: h.height + 1, end: h.end + uint32(len(body)), bodies: make([][]byte, 0, historyBlocks), reaches: make([]int, 0, historyBlocks)}
 	next.addOlder(body)
 	for _, older := range h.bodies {
 		next.addOlder(older)
@@ -43,7 +49,8 @@ func (h *History) OrLonger(other *History) *History {
 
 func (h *History) addOlder(body []byte) {
 	reach := h.reach() + len(body)
-	if h.full = h.full || len(h.bodies) == historyBlocks || reach > historyBytes; !h.full {
+	h.full = h.full || len(h.bodies) == historyBlocks || len(h.bodies) > 0 && reach > historyBytes
+	if !h.full {
 		h.bodies, h.reaches = append(h.bodies, body), append(h.reaches, reach)
 	}
 }
@@ -83,7 +90,7 @@ func (r *Recall) At(distance, size int) []byte {
 		if body == nil {
 			return nil
 		}
-		r.History = &History{height: h.height, bodies: slices.Clip(h.bodies), reaches: slices.Clip(h.reaches)}
+		r.History = &History{height: h.height, end: h.end, bodies: slices.Clip(h.bodies), reaches: slices.Clip(h.reaches)}
 		r.History.addOlder(body)
 	}
 	return r.History.At(distance, size)

@@ -2,57 +2,38 @@ package compact
 
 import (
 	"bytes"
+	"sync/atomic"
 
 	"harbor/chain"
 	"harbor/internal/fields"
 )
 
-// indexSlots take 2 MiB, and a full history of payments fills a seventh of them.
+// indexSlots take 2 MiB. A block of 150,000 payments fills a fifth of them.
 const indexSlots = 1 << 19
 
-// An Index finds keys and addresses in a history. Only a leader needs one, so a node reads the blocks
-// that it has not yet seen when its turn comes. The zero value is ready.
+// An Index finds keys and addresses in the histories of one node. Only a leader needs one, so a node reads the blocks
+// that it has not yet seen when its turn comes. One goroutine may Read while others search.
 type Index struct {
-	history *History
 	// height is that of the newest block that has been read.
 	height uint64
-	// slots has the place of the newest value that fell in each, counted so that the history ends at end.
-	// Places wrap around and go stale, which is harmless, since Find compares the bytes.
-	slots []uint32
-	end   uint32
+	// slots has the place of the newest value that fell in each, counted as a History's end is.
+	// Places wrap around and go stale, which is harmless, since a search compares the bytes.
+	slots []atomic.Uint32
 }
 
-// Of moves the index to a history, and returns it.
-func (x *Index) Of(h *History) *Index {
-	x.history = h
+// NewIndex returns an index that has read nothing.
+func NewIndex() *Index { return &Index{slots: make([]atomic.Uint32, indexSlots)} }
+
+// Read takes in those blocks of a history that are new to the index, and returns the index.
+func (x *Index) Read(h *History) *Index {
+	for age := int(min(h.height-x.height, uint64(len(h.bodies)))) - 1; age >= 0; age-- {
+		x.read(h.bodies[age], h.end-uint32(h.reaches[age]))
+	}
+	x.height = h.height
 	return x
 }
 
-func (x *Index) unread() int {
-	return int(min(x.history.height-x.height, uint64(len(x.history.bodies))))
-}
-
-// lagBytes take a few milliseconds to read.
-const lagBytes = 1 << 20
-
-// Lags reports whether CatchUp has much to do.
-func (x *Index) Lags() bool { return x.unread() > 0 && x.history.reaches[x.unread()-1] > lagBytes }
-
-// CatchUp reads the blocks that are new to the index. It is otherwise left to the first search, so the
-// leader of an idle ledger pays nothing.
-func (x *Index) CatchUp() {
-	if x.slots == nil {
-		x.slots = make([]uint32, indexSlots)
-	}
-	h, unread := x.history, x.unread()
-	x.height = h.height
-	for age := unread - 1; age >= 0; age-- {
-		x.read(h.bodies[age])
-		x.end += uint32(len(h.bodies[age]))
-	}
-}
-
-func (x *Index) read(raw []byte) {
+func (x *Index) read(raw []byte, place uint32) {
 	body, err := chain.DecodeBody(raw)
 	if err != nil {
 		return
@@ -64,24 +45,29 @@ func (x *Index) read(raw []byte) {
 		if !l.read(tx) {
 			continue
 		}
-		start := x.end + uint32(in.At-len(tx))
-		x.slots[slotOf(tx[l.Key.Start:], indexSlots)] = start + uint32(l.Key.Start)
+		start := place + uint32(in.At-len(tx))
+		x.slots[slotOf(tx[l.Key.Start:], indexSlots)].Store(start + uint32(l.Key.Start))
 		for _, s := range l.stretches[:l.count] {
 			for at := range s.places {
-				x.slots[slotOf(tx[at:], indexSlots)] = start + uint32(at)
+				x.slots[slotOf(tx[at:], indexSlots)].Store(start + uint32(at))
 			}
 		}
 	}
 }
 
+// In returns a finder for a history, which may be older or newer than the last that was read.
+func (x *Index) In(h *History) Finder { return search{x.slots, h} }
+
+type search struct {
+	slots   []atomic.Uint32
+	history *History
+}
+
 // Find returns the distance of a key or an address from the history's end, or 0.
-func (x *Index) Find(value []byte) int {
-	if x.slots == nil || x.height != x.history.height {
-		x.CatchUp()
-	}
-	distance := x.end - x.slots[slotOf(value, indexSlots)]
-	if distance > historyBytes || !bytes.Equal(x.history.At(int(distance), len(value)), value) {
+func (s search) Find(value []byte) int {
+	distance := int(s.history.end - s.slots[slotOf(value, indexSlots)].Load())
+	if !bytes.Equal(s.history.At(distance, len(value)), value) {
 		return 0
 	}
-	return int(distance)
+	return distance
 }
