@@ -27,6 +27,7 @@ import (
 	"harbor/internal/engine/rounds"
 	"harbor/internal/engine/route"
 	"harbor/internal/engine/seat"
+	"harbor/internal/engine/spread"
 	"harbor/internal/engine/standing"
 	"harbor/internal/engine/thinlink"
 	"harbor/internal/engine/voter"
@@ -107,7 +108,7 @@ func (e *Engine) assemble() {
 	e.attendance = &attendance.Register{Env: env, Seat: e.seat, Tallies: e.tallies}
 	e.rounds = &rounds.Planner{
 		Env: env, Slot: c.Genesis.Slot, Seat: e.seat, Tallies: e.tallies, Attendance: e.attendance, Rider: rider, Window: e.window,
-		Verifier: e.verifier, Past: roundblock.NewPast(e.blocks), Blocks: e.blocks,
+		Verifier: e.verifier, Past: roundblock.NewPast(e.blocks), Blocks: e.blocks, Review: new(spread.Review),
 	}
 	e.ahead = &ahead.Blocks{Env: env, New: e.rounds.NewBlock}
 	e.rounds.Ahead = e.ahead
@@ -124,7 +125,7 @@ func (e *Engine) assemble() {
 	}
 	e.proposer = &propose.Proposer{
 		Env: env, Seat: e.seat, Router: e.router, Rider: rider, Window: e.window,
-		Offers: e.intake.Offers, Checker: e.intake.Checker, Deliveries: &e.deliveries.Held, Prover: e.prover, Ahead: e.ahead,
+		Offers: e.intake.Offers, Checker: e.intake.Checker, Deliveries: &e.deliveries.Held, Prover: e.prover, Ahead: e.ahead, Review: e.rounds.Review,
 	}
 	e.voter = &voter.Voter{
 		Env: env, Seat: e.seat, Tallies: e.tallies, Verifier: e.verifier, Router: e.router, Rider: rider,

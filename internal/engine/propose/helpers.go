@@ -9,6 +9,7 @@ import (
 
 // helpers chooses those to whom this validator, as the leader, hands its chores for the block at some place in its turn.
 func (p *Proposer) helpers(h *height.Height, place uint64, wanted func(h *height.Height, name string) bool) peerset.Helpers {
+	p.Review.Advance(p.Uptime())
 	seats := h.Schedule.Seats(h.Round.Round+uint32(place), func(seat int) bool {
 		return p.Rider.Hears(seat) && wanted(h, h.Member(seat).Name) && p.hasOutlivedSkip(h, seat)
 	})

@@ -53,6 +53,7 @@ type Proposer struct {
 	Deliveries *mempool.Deliveries
 	Prover     *prove.Prover
 	Ahead      *ahead.Blocks
+	Review     *spread.Review
 
 	// exhausted means that the newest block ran out of work.
 	exhausted bool

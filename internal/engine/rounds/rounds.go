@@ -45,6 +45,7 @@ type Planner struct {
 	Past       *roundblock.Past
 	Ahead      *ahead.Blocks
 	Blocks     *blockstore.Store
+	Review     *spread.Review
 
 	bench pace.Bench
 	// lastRoute is that of the newest round, whose failures the next height's route allows for.
@@ -165,6 +166,8 @@ func (p *Planner) OpenRound(h *height.Height, now time.Duration) {
 		round.Route.Follow(p.lastRoute)
 	}
 	h.Round, p.lastRoute = round, round.Route
+	p.Review.Advance(now)
+	p.Review.Add(round.Block.Stream())
 }
 
 // OnSkipped learns from the round of h, which a quorum has skipped.
@@ -178,7 +181,6 @@ func (p *Planner) OnSkipped(h *height.Height, now time.Duration) {
 	if round.Block.IsOpen() && p.Peers.IsPresent(h.Schedule.Leader(round.Round)) {
 		h.Failed++
 	}
-	p.Peers.Judge(round.Block.Stream().Chores(), now)
 }
 
 // missLeaders notes which leaders were silent while the round of h was skipped. The live ones have sent everyone
@@ -254,6 +256,9 @@ func (p *Planner) OnFinal(h *height.Height, block *chain.Block, took, detour tim
 	}
 	h.LastOutlineAt = h.Round.Block.OutlinedAt()
 	p.Past.Add(block)
-	p.Peers.Judge(append(h.Round.Block.Stream().Chores(), h.Round.Route.Chores()...), p.Uptime())
+	if h.Behind {
+		p.Review.Forget()
+	}
+	p.Peers.Judge(h.Round.Route.Chores(), p.Uptime())
 	p.Peers.PayForBlock(len(block.Body))
 }

@@ -36,6 +36,8 @@ const (
 	mostLastShards = 16
 	// leastSpare keeps a few dead helpers from stalling a small part.
 	leastSpare = 2
+	// A wary leader doubles up to so many shards. A minority gets hardly more than its share of a larger draw.
+	mostDoubled = 8
 	// leastHelpers is the fewest among whom some can fail and shards still pay.
 	leastHelpers = 4
 	// A leader sends a part whole if that takes it about a millisecond.
@@ -53,16 +55,16 @@ func shapeOf(size, shardBytes, members int, helpers peerset.Helpers, haste Haste
 		return shape{}
 	}
 	fewest := (size + shardBytes - 1) / shardBytes
+	if helpers.Wary {
+		needed := min(max(fewest, leastSpare), (count-1)/2)
+		return shape{needed, min(needed+max(min(needed, mostDoubled), needed/2)+leastSpare, count)}
+	}
 	needed := fewest
 	if haste >= Last || needed < leastSpare {
 		needed = max(needed, min((size+lastShardBytes-1)/lastShardBytes, mostLastShards))
 	}
 	if haste == Only {
 		needed = max(fewest, min((needed+1)/2, helpers.Near*3/4, helpers.Near-leastSpare))
-	}
-	if helpers.Wary {
-		needed = min(needed, (count-1)/2)
-		return shape{needed, min(2*needed+leastSpare, count)}
 	}
 	needed = min(needed, count*2/3)
 	return shape{needed, min(needed+max((needed+2)/3, leastSpare), count)}
@@ -94,18 +96,31 @@ func (d *dealer) choose(helpers peerset.Helpers, count int, haste Haste) []int {
 
 // relieve returns the chosen seats unless one of them is still sending, and otherwise those that will be free first.
 // On a slow link the queue at a near helper is longer than the way to a far one.
-func (d *dealer) relieve(chosen []int, helpers peerset.Helpers, fanOut, now time.Duration) []int {
+func (d *dealer) relieve(chosen []int, helpers peerset.Helpers, now time.Duration) []int {
 	freeAt := func(seat int) time.Duration { return max(d.freeAt[seat], now) }
 	if slices.ContainsFunc(chosen, func(seat int) bool { return freeAt(seat) > now+peer.Nearby }) {
 		chosen = slices.SortedStableFunc(slices.Values(helpers.Seats), func(a, b int) int { return cmp.Compare(freeAt(a), freeAt(b)) })[:len(chosen)]
 	}
+	return chosen
+}
+
+// draw is for a wary leader. It passes over those who have too much to send already, so the largest carry what they can, and no more.
+func (d *dealer) draw(helpers peerset.Helpers, count int, freeBy time.Duration) []int {
+	free := slices.DeleteFunc(slices.Clone(helpers.Seats), func(seat int) bool { return d.freeAt[seat] > freeBy })
+	if len(free) >= count {
+		helpers.Seats = free
+	}
+	return helpers.Draw(count)
+}
+
+// burden takes seats that each need so long to pass on a new shard.
+func (d *dealer) burden(seats []int, fanOut, now time.Duration) {
 	if d.freeAt == nil {
 		d.freeAt = map[int]time.Duration{}
 	}
-	for _, seat := range chosen {
-		d.freeAt[seat] = freeAt(seat) + fanOut
+	for _, seat := range seats {
+		d.freeAt[seat] = max(d.freeAt[seat], now) + fanOut
 	}
-	return chosen
 }
 
 // leavingIn returns how many bytes leave this node in one of so many parts of the period.
@@ -178,8 +193,13 @@ func (s *Stream) Deal(hand Hand, send func([]outbox.Letter)) {
 
 func (s *Stream) handOut(p *part, hand Hand, send func([]outbox.Letter)) {
 	now := s.Uptime()
-	fanOut := s.Sending(p.size() / max(int(p.word.Needed), 1) * s.Peers.Members().Len())
-	seats := s.dealer.relieve(s.dealer.choose(hand.Helpers, len(p.shards), hand.Haste), hand.Helpers, fanOut, now)
+	var seats []int
+	if hand.Helpers.Wary {
+		seats = s.dealer.draw(hand.Helpers, len(p.shards), now+s.Pace.Retry()/3)
+	} else {
+		seats = s.dealer.relieve(s.dealer.choose(hand.Helpers, len(p.shards), hand.Haste), hand.Helpers, now)
+	}
+	s.dealer.burden(seats, s.Sending(p.size()/max(int(p.word.Needed), 1)*s.Peers.Members().Len()), now)
 	p.assign(seats)
 	in := s.put(p, now)
 	in.checked = true
