@@ -21,7 +21,7 @@ const (
 	// A part of fullPart is cheap to spread and to check, for each of its transactions. A large block's
 	// parts grow to largestPart, since each costs every validator a wait for a core.
 	fullPart    = 192 << 10
-	largestPart = 512 << 10
+	largestPart = 1536 << 10
 	// A smaller part than this goes only if the block cannot do without it.
 	smallestPart = 48 << 10
 	// closingPart is the least that is worth sending closingLead before the end, to shrink the last part.

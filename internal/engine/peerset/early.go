@@ -26,7 +26,7 @@ type Early struct {
 const (
 	earlyMessages    = 128
 	earlyPeerBytes   = 256 << 10
-	earlySharedBytes = 32 << 20
+	earlySharedBytes = chain.MaxBodyBytes * 3 / 2
 )
 
 // Hold keeps an early message, if there is room. Only members share the larger room.

@@ -76,12 +76,18 @@ func expect(word *wire.BlockPart) (*part, error) {
 
 func (p *part) size() int { return int(p.word.Size) + len(p.word.Whole) }
 
+// shardBytes is 0 for a whole part.
+func (p *part) shardBytes() int {
+	needed := max(int(p.word.Needed), 1)
+	return (int(p.word.Size) + needed - 1) / needed
+}
+
 // short returns how many more shards are needed.
 func (p *part) short() int { return max(int(p.word.Needed)-p.held, 0) }
 
 // add keeps a shard if it is the one that the leader named, and reports whether it is.
 func (p *part) add(index int, data []byte) bool {
-	if needed := int(p.word.Needed); index >= len(p.shards) || len(data) != (p.size()+needed-1)/needed {
+	if index >= len(p.shards) || len(data) != p.shardBytes() {
 		return false
 	}
 	if p.shards[index] != nil {

@@ -36,9 +36,9 @@ func TestShardsHaveTheirGoldenBytes(t *testing.T) {
 
 func TestAnyNeededShardsRebuildAPartOfAnyShapeThatALeaderDeals(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		data, members := randomBytes(rapid.IntRange(1, 600_000).Draw(t, "size")), rapid.IntRange(1, chain.MaxValidators).Draw(t, "members")
+		data, members := randomBytes(rapid.IntRange(1, 1_500_000).Draw(t, "size")), rapid.IntRange(1, chain.MaxValidators).Draw(t, "members")
 		helpers := peerset.Helpers{Seats: make([]int, rapid.IntRange(0, members-1).Draw(t, "helpers")), AllNearby: rapid.Bool().Draw(t, "nearby")}
-		s := shapeOf(len(data), rapid.IntRange(lastShardBytes, largestShard).Draw(t, "shard"), members, helpers, rapid.SampledFrom([]Haste{Early, Late, Last}).Draw(t, "haste"))
+		s := shapeOf(len(data), rapid.IntRange(lastShardBytes, bulkShard).Draw(t, "shard"), members, helpers, rapid.SampledFrom([]Haste{Early, Late, Last}).Draw(t, "haste"))
 		require.LessOrEqual(t, s.total, len(helpers.Seats))
 		sent, gathered := cutInto(t, data, s)
 		for _, index := range rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "order"), 0)).Perm(s.total)[:s.needed] {

@@ -30,8 +30,10 @@ const (
 
 const (
 	// A shard fits the first window of a connection that has been idle, under any congestion control.
-	largestShard   = 12 << 10
-	lastShardBytes = 2700
+	largestShard = 12 << 10
+	// A part that would need over manyShards of those is of a ledger whose connections are never idle. Its shards grow, up to bulkShard.
+	manyShards, bulkShard = 20, 48 << 10
+	lastShardBytes        = 2700
 	// More shards than this cost more in messages than their small size gains.
 	mostLastShards = 16
 	// leastSpare keeps a few dead helpers from stalling a small part.
@@ -51,8 +53,14 @@ type shape struct{ needed, total int }
 func shapeOf(size, shardBytes, members int, helpers peerset.Helpers, haste Haste) shape {
 	count := min(len(helpers.Seats), MaxParts)
 	// Among near neighbours no window is small and no core is spare, so the fewest messages are best.
-	if size == 0 || count < leastHelpers || members <= wholeMembers && size*members <= wholeTotalBytes || helpers.AllNearby && size <= shardBytes {
+	if size == 0 || count < leastHelpers || members <= wholeMembers && size*members <= wholeTotalBytes || helpers.AllNearby && size <= min(shardBytes, largestShard) {
 		return shape{}
+	}
+	isBulk := size > manyShards*largestShard && haste < Last
+	if isBulk {
+		shardBytes = min(shardBytes, (size+manyShards-1)/manyShards)
+	} else {
+		shardBytes = min(shardBytes, largestShard)
 	}
 	fewest := (size + shardBytes - 1) / shardBytes
 	if helpers.Wary {
@@ -67,7 +75,12 @@ func shapeOf(size, shardBytes, members int, helpers peerset.Helpers, haste Haste
 		needed = max(fewest, min((needed+1)/2, helpers.Near*3/4, helpers.Near-leastSpare))
 	}
 	needed = min(needed, count*2/3)
-	return shape{needed, min(needed+max((needed+2)/3, leastSpare), count)}
+	spare := (needed + 2) / 3
+	if isBulk {
+		// Bytes are what such a ledger is short of, and these parts have time to be asked for.
+		spare = (needed + 4) / 5
+	}
+	return shape{needed, min(needed+max(spare, leastSpare), count)}
 }
 
 // A dealer remembers which helpers have had a shard, so that the next go to others.
@@ -131,7 +144,7 @@ func (s *Stream) leavingIn(parts float64) int {
 
 // shardBytes is as much as a helper can send to everyone in a sixth of the period.
 func (s *Stream) shardBytes() int {
-	return min(max(s.leavingIn(6)/s.Peers.Members().Len(), lastShardBytes), largestShard)
+	return min(max(s.leavingIn(6)/s.Peers.Members().Len(), lastShardBytes), bulkShard)
 }
 
 // PartBytes is the most that a part should hold on a slow link. Helpers can start only once a part has left the leader,
@@ -144,8 +157,14 @@ func (s *Stream) PartBytes() int {
 	return bytes
 }
 
-// FanOut is how long a helper needs to send a shard to everyone.
-func (s *Stream) FanOut() time.Duration { return s.Sending(s.shardBytes() * s.Peers.Members().Len()) }
+// FanOut is how long a helper needs to send a shard of this stream to everyone.
+func (s *Stream) FanOut() time.Duration {
+	return max(s.leastFanOut(), s.Sending(s.largestShard*s.Peers.Members().Len()))
+}
+
+func (s *Stream) leastFanOut() time.Duration {
+	return s.Sending(min(s.shardBytes(), largestShard) * s.Peers.Members().Len())
+}
 
 // A Hand is a part that its leader is about to deal.
 type Hand struct {
@@ -199,7 +218,7 @@ func (s *Stream) handOut(p *part, hand Hand, send func([]outbox.Letter)) {
 	} else {
 		seats = s.dealer.relieve(s.dealer.choose(hand.Helpers, len(p.shards), hand.Haste), hand.Helpers, now)
 	}
-	s.dealer.burden(seats, s.Sending(p.size()/max(int(p.word.Needed), 1)*s.Peers.Members().Len()), now)
+	s.dealer.burden(seats, s.Sending(p.shardBytes()*s.Peers.Members().Len()), now)
 	p.assign(seats)
 	in := s.put(p, now)
 	in.checked = true
