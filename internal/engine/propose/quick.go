@@ -130,8 +130,10 @@ func (p *Proposer) outline(h *height.Height, t ahead.Target, isQuick bool, now t
 	h.NoteProposal(outline)
 	t.TakeOutline(outline, p.Now(), now)
 	// Its seal comes after those of its parts, so it cannot overtake them.
-	p.Seat.Pen.Seal(h.Set, outline.Sealed(), func(seal chain.Signature) {
-		outline.Seal = seal
-		p.Router.Propose(outline)
+	t.Stream().AfterCuts(func() {
+		p.Seat.Pen.Seal(h.Set, outline.Sealed(), func(seal chain.Signature) {
+			outline.Seal = seal
+			p.Router.Propose(outline)
+		})
 	})
 }

@@ -80,16 +80,29 @@ func TestALeaderCannotChooseAShapeThatCostsFarMoreThanItsPart(t *testing.T) {
 	}
 }
 
-// BenchmarkJoin is a voter's work on a large part when its first shards are a random choice.
-func BenchmarkJoin(b *testing.B) {
-	s := shape{needed: 24, total: 32}
-	sent, _ := cutInto(b, randomBytes(290_000), s)
-	for b.Loop() {
-		gathered, _ := expect(sent.word)
-		for _, index := range rand.Perm(s.total)[:s.needed] {
-			gathered.add(index, sent.shards[index])
-		}
-		_, err := gathered.joiner()()
-		require.NoError(b, err)
+func gather(b *testing.B, sent *part, s shape) {
+	gathered, _ := expect(sent.word)
+	for _, index := range rand.Perm(s.total)[:s.needed] {
+		gathered.add(index, sent.shards[index])
+	}
+	_, err := gathered.joiner()()
+	require.NoError(b, err)
+}
+
+// BenchmarkBulk is the leader's work on parts of 3,600 and 11,000 payments, and a voter's when its first shards are a random choice.
+func BenchmarkBulk(b *testing.B) {
+	for _, c := range []struct{ bytes, needed, total int }{{340_000, 28, 38}, {1_000_000, 21, 25}} {
+		data, s := randomBytes(c.bytes), shape{c.needed, c.total}
+		sent, _ := cutInto(b, data, s)
+		b.Run(fmt.Sprint("cut ", s), func(b *testing.B) {
+			for b.Loop() {
+				cutInto(b, data, s)
+			}
+		})
+		b.Run(fmt.Sprint("join ", s), func(b *testing.B) {
+			for b.Loop() {
+				gather(b, sent, s)
+			}
+		})
 	}
 }

@@ -38,14 +38,15 @@ const (
 	mostLastShards = 16
 	// leastSpare keeps a few dead helpers from stalling a small part.
 	leastSpare = 2
-	// A wary leader doubles up to so many shards. A minority gets hardly more than its share of a larger draw.
-	mostDoubled = 8
 	// leastHelpers is the fewest among whom some can fail and shards still pay.
 	leastHelpers = 4
 	// A leader sends a part whole if that takes it about a millisecond.
 	wholeMembers    = 24
 	wholeTotalBytes = 128 << 10
 )
+
+// neededPerSpare is by haste. Bytes are what a busy ledger is short of, and an early part has time to be asked for.
+var neededPerSpare = [...]int{Early: 6, Late: 4, Last: 3, Only: 3}
 
 // A shape is how many shards a part has, and how many rebuild it. The zero shape is for a whole part.
 type shape struct{ needed, total int }
@@ -65,7 +66,12 @@ func shapeOf(size, shardBytes, members int, helpers peerset.Helpers, haste Haste
 	fewest := (size + shardBytes - 1) / shardBytes
 	if helpers.Wary {
 		needed := min(max(fewest, leastSpare), (count-1)/2)
-		return shape{needed, min(needed+max(min(needed, mostDoubled), needed/2)+leastSpare, count)}
+		spare := needed
+		// A busy ledger cannot double its bytes, and its many parts soon show who withholds.
+		if isBulk {
+			spare = needed / 2
+		}
+		return shape{needed, min(needed+spare+leastSpare, count)}
 	}
 	needed := fewest
 	if haste >= Last || needed < leastSpare {
@@ -75,11 +81,7 @@ func shapeOf(size, shardBytes, members int, helpers peerset.Helpers, haste Haste
 		needed = max(fewest, min((needed+1)/2, helpers.Near*3/4, helpers.Near-leastSpare))
 	}
 	needed = min(needed, count*2/3)
-	spare := (needed + 2) / 3
-	if isBulk {
-		// Bytes are what such a ledger is short of, and these parts have time to be asked for.
-		spare = (needed + 4) / 5
-	}
+	spare := (needed + neededPerSpare[haste] - 1) / neededPerSpare[haste]
 	return shape{needed, min(needed+max(spare, leastSpare), count)}
 }
 
@@ -198,16 +200,28 @@ func (s *Stream) Deal(hand Hand, send func([]outbox.Letter)) {
 	done := func() {
 		if err != nil {
 			s.Fail(fmt.Errorf("cutting block %d: %w", s.position.Height, err))
-		} else {
-			s.handOut(p, hand, send)
+			return
 		}
+		s.handOut(p, hand, send)
+		s.cutting--
+		s.AfterCuts(s.afterCuts)
 	}
+	s.cutting++
 	if hand.TxBytes > cutAtOnce {
 		s.Beside(work, done)
 		return
 	}
 	work()
 	done()
+}
+
+// AfterCuts calls then, if that is set, once every part that has been dealt is on its way to the signer.
+func (s *Stream) AfterCuts(then func()) {
+	s.afterCuts = then
+	if s.cutting == 0 && then != nil {
+		s.afterCuts = nil
+		then()
+	}
 }
 
 func (s *Stream) handOut(p *part, hand Hand, send func([]outbox.Letter)) {

@@ -64,12 +64,13 @@ func TestALargePartIsCutByAJobAndKeepsItsNumber(t *testing.T) {
 	}
 	s.Deal(handOf(1<<20, helpers), send)
 	s.Deal(handOf(100, helpers), send)
+	s.AfterCuts(func() { numbers = append(numbers, MaxParts) })
 	require.Equal(t, []uint8{1}, numbers)
 	require.False(t, s.IsWhole(2))
 	for _, step := range jobs {
 		step()
 	}
-	require.Equal(t, []uint8{1, 0}, numbers)
+	require.Equal(t, []uint8{1, 0, MaxParts}, numbers)
 	require.True(t, s.IsWhole(2))
 }
 

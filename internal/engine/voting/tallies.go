@@ -89,6 +89,9 @@ func (t *Tallies) newTally(domain chain.Domain, set *chain.Set) *consensus.Tally
 	return tally
 }
 
+// HasConflict reports whether TakeSuspects has any to return.
+func (t *Tallies) HasConflict() bool { return t.hasConflict }
+
 // TakeSuspects returns every tally if one has noticed a double-sign since the last call, and otherwise none.
 func (t *Tallies) TakeSuspects() []*consensus.Tally {
 	if !t.hasConflict {
