@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbor/app"
 	"harbor/chain"
@@ -25,6 +26,8 @@ type Stage interface {
 	// Takes reports whether an application's code could kill the node that runs it.
 	Takes(*app.Application) bool
 	Rehearse(*app.Application, app.Reader, Setting, *chain.Tx) error
+	// RehearseTogether is far quicker, and true only if all would pass. Its false is no verdict.
+	RehearseTogether(*app.Application, app.Reader, Setting, []*chain.Tx) bool
 }
 
 // Rehearse runs all of an application's code that a gate and the next block would run for a transaction. All that
@@ -56,6 +59,16 @@ func (g *Gate) CheckSender(tx *chain.Tx) error {
 		return err
 	}
 	return g.Head.check(g.view, decodedTx{Tx: tx})
+}
+
+// RehearseTogether reports whether some transactions all pass, so that they need no Rehearse. Its false is no verdict.
+func (g *Gate) RehearseTogether(txs []*chain.Tx) bool {
+	at := min(g.clock, g.Head.LeaseEnd)
+	if g.hasFailedRehearsal || len(txs) < 2 || slices.ContainsFunc(txs, func(tx *chain.Tx) bool { return tx.Guard.Expiry < at }) {
+		return false
+	}
+	defer g.version.Check()
+	return g.machine.rules.Watch.Stage.RehearseTogether(g.application(), g.version, g.Head.Setting(at), txs)
 }
 
 // Rehearse tries a transaction on the stage. A failure takes long, so after one the gate tries no other.

@@ -20,7 +20,9 @@ type Candidate struct {
 	Unfunded bool
 	// Backlog means that whoever brought it says that it has waited long.
 	Backlog bool
-	Pledge  ledger.Pledge
+	// Pooled means that it has entered the pool, and is ready.
+	Pooled bool
+	Pledge ledger.Pledge
 }
 
 // Stands reports whether the candidate may still enter the pool.
@@ -140,6 +142,9 @@ func (s *sifting) sift(window []Candidate) {
 		}
 	}
 	s.Gate.Prefetch(senders)
+	if s.IsFirst && s.Gate.NeedsRehearsal() {
+		s.rehearse(window)
+	}
 	for i := range window {
 		if c := &window[i]; c.Stands() {
 			c.Err = s.admit(c, s.pool, s.tab)
@@ -148,11 +153,6 @@ func (s *sifting) sift(window []Candidate) {
 }
 
 func (s Sieve) admit(c *Candidate, pool *mempool.Pool, tab *mempool.Tab) (err error) {
-	if s.IsFirst && s.Gate.NeedsRehearsal() {
-		if err := s.rehearse(c.Tx, pool); err != nil {
-			return err
-		}
-	}
 	c.Pledge, err = s.Gate.Admit(c.Tx)
 	c.Unfunded = awaitsFunds(c.Tx, err, pool)
 	switch {
@@ -167,75 +167,4 @@ func (s Sieve) admit(c *Candidate, pool *mempool.Pool, tab *mempool.Tab) (err er
 
 func awaitsFunds(tx *chain.Tx, refusal error, pool *mempool.Pool) bool {
 	return errors.Is(refusal, ledger.ErrUnknownSender) && tx.After != nil && pool.Has(*tx.After)
-}
-
-// rehearse is dearer than a signature, and others wait for it. So it is only for a sender who has signed and can pay.
-func (s Sieve) rehearse(tx *chain.Tx, pool *mempool.Pool) error {
-	if err := s.Gate.CheckSender(tx); err != nil && !awaitsFunds(tx, err, pool) {
-		return err
-	}
-	if len(chain.VerifyTxs([]*chain.Tx{tx})) > 0 {
-		return ErrSignature
-	}
-	return s.Gate.Rehearse(tx)
-}
-
-// Each checks the signatures of candidates that stand, and refuses exactly the bad ones.
-//
-// Several lists are tried as one batch. If that fails, each is checked as if it had come alone, so one caller's
-// forgeries can no more than double what the others cost.
-func (v *Verifier) Each(lists ...[]Candidate) {
-	if len(lists) > 1 {
-		var txs []*chain.Tx
-		for _, candidates := range lists {
-			txs = appendStanding(txs, candidates)
-		}
-		txs = v.unknown(txs)
-		if len(txs) == 0 {
-			return
-		}
-		v.count(len(txs))
-		if chain.AreSurelySigned(txs) {
-			return
-		}
-	}
-	for _, candidates := range lists {
-		v.refuseForged(candidates)
-	}
-}
-
-// CostOf returns about how many signatures of Ed25519 would take as long to check as those of the candidates that stand.
-func CostOf(candidates []Candidate) (signatures int) {
-	for i := range candidates {
-		switch c := &candidates[i]; {
-		case !c.Stands():
-		case isDear(c.Tx):
-			signatures += dearTimes
-		default:
-			signatures++
-		}
-	}
-	return signatures
-}
-
-func (v *Verifier) refuseForged(candidates []Candidate) {
-	txs := v.unknown(appendStanding(make([]*chain.Tx, 0, len(candidates)), candidates))
-	if len(txs) == 0 {
-		return
-	}
-	v.count(len(txs))
-	next := 0
-	for _, bad := range chain.VerifyTxs(txs) {
-		next += slices.IndexFunc(candidates[next:], func(c Candidate) bool { return c.Tx == txs[bad] })
-		candidates[next].Err = ErrSignature
-	}
-}
-
-func appendStanding(txs []*chain.Tx, candidates []Candidate) []*chain.Tx {
-	for i := range candidates {
-		if c := &candidates[i]; c.Stands() {
-			txs = append(txs, c.Tx)
-		}
-	}
-	return txs
 }

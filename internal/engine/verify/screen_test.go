@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,8 +19,9 @@ import (
 
 // A stage finds that one transaction runs away.
 type stage struct {
-	runaway chain.TxID
-	tried   []chain.TxID
+	runaway       chain.TxID
+	tried         []chain.TxID
+	triedTogether []*chain.Tx
 }
 
 func (*stage) Takes(*app.Application) bool { return true }
@@ -29,6 +31,11 @@ func (s *stage) Rehearse(_ *app.Application, _ app.Reader, _ ledger.Setting, tx 
 		return ledger.ErrRunaway
 	}
 	return nil
+}
+
+func (s *stage) RehearseTogether(_ *app.Application, _ app.Reader, _ ledger.Setting, txs []*chain.Tx) bool {
+	s.triedTogether = txs
+	return !slices.ContainsFunc(txs, func(tx *chain.Tx) bool { return tx.ID == s.runaway })
 }
 
 func TestOnlyASenderWhoHasSignedAndCanPayGetsARehearsal(t *testing.T) {
@@ -77,6 +84,9 @@ func TestOnlyASenderWhoHasSignedAndCanPayGetsARehearsal(t *testing.T) {
 	require.Equal(t, []error{nil}, screen(true, later))
 
 	s.tried = nil
+	require.Len(t, s.triedTogether, 3)
+	require.Equal(t, []error{nil, ErrSignature, nil}, screen(true, sound, forged, later))
+	require.Len(t, s.triedTogether, 2)
 	require.Equal(t, []error{nil}, screen(false, sound), "a validator has accepted it, so it must be saved")
 	require.Empty(t, s.tried)
 }

@@ -10,6 +10,8 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"harbor/app"
 	"harbor/internal/ledger"
@@ -32,6 +34,8 @@ type Pool struct {
 	idle chan *process
 	// stage has the child for rehearsals, which keeps what handlers have set up.
 	stage chan *process
+	// togetherFrom, if set, is when transactions are next rehearsed together.
+	togetherFrom atomic.Pointer[time.Time]
 	// Anyone may ask for a preview, so those take no overtime from rehearsals.
 	overtime, previewsOvertime overtime
 	// logged holds faults, at most two for each operation.

@@ -26,6 +26,8 @@ type process struct {
 	trace  trace
 	// overruns are the latest transactions for which the child had overtime.
 	overruns []chain.TxID
+	// isQuick means that its last rehearsals were.
+	isQuick bool
 }
 
 func start() (*process, error) {
@@ -67,7 +69,10 @@ func (p *process) run(c call, state app.Reader, onStuck func(stack string)) (*ou
 	if err := p.to.Encode(c); err != nil {
 		return nil, err
 	}
-	return p.await(state, onStuck)
+	began := time.Now()
+	result, err := p.await(state, onStuck)
+	p.isQuick = time.Since(began) < quickRehearsal*time.Duration(max(len(c.Requests), 1))
+	return result, err
 }
 
 // await serves a call's reads until its outcome. After ledger.ErrOvertime the call goes on, and may be awaited again.
@@ -85,6 +90,8 @@ func (p *process) await(state app.Reader, onStuck func(stack string)) (_ *outcom
 			err = &failure{ledger.ErrOvertime, s.OverrunAt}
 		case s.Read != nil:
 			err = p.to.Encode(s.Read.from(state))
+		case s.Reads != nil:
+			err = p.to.Encode(readAll(s.Reads, state))
 		default:
 			onStuck(s.StuckAt)
 		}

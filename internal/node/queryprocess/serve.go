@@ -37,6 +37,8 @@ type call struct {
 	Application, Name string
 	Moment            app.Moment
 	Request           []byte
+	// Requests are transactions to rehearse together.
+	Requests [][]byte
 	// Setting takes the place of Moment in a preview.
 	Setting ledger.Setting
 	// MayOverrun has a rehearsal that takes too long say so and go on. Otherwise the child exits.
@@ -46,6 +48,7 @@ type call struct {
 // A step is what the process sends. It has one of its fields.
 type step struct {
 	Read      *read
+	Reads     []read
 	StuckAt   string
 	OverrunAt string
 	Outcome   *outcome
@@ -60,6 +63,8 @@ type read struct {
 type entry struct {
 	Key, Value []byte
 	Found      bool
+	// isAnswered is only for a troupe.
+	isAnswered bool
 }
 
 type outcome struct {
@@ -100,7 +105,7 @@ func allStacks() string {
 }
 
 func (c *call) run(n *node) outcome {
-	if c.Task == rehearse {
+	if c.Task == rehearse || c.Task == rehearseTogether {
 		defer c.watch(n, processorTime)()
 	}
 	// The node is the same program, so both names are known.

@@ -73,6 +73,7 @@ const (
 	describe
 	preview
 	rehearse
+	rehearseTogether
 )
 
 // deadline is when the node stops waiting for a task that starts now. It is zero for those that get no overtime.
@@ -80,14 +81,14 @@ func (t task) deadline() time.Time {
 	switch t {
 	case preview:
 		return time.Now().Add(previewLimit)
-	case rehearse:
+	case rehearse, rehearseTogether:
 		return time.Now().Add(admissionsWait)
 	default:
 		return time.Time{}
 	}
 }
 
-func (c *call) perform(application *app.Application, state app.Reader) ([]byte, error) {
+func (c *call) perform(application *app.Application, state *node) ([]byte, error) {
 	switch c.Task {
 	case showArguments:
 		return application.Operation(c.Name).ToJSON(c.Request)
@@ -97,6 +98,8 @@ func (c *call) perform(application *app.Application, state app.Reader) ([]byte, 
 		return proto.Marshal(forecast(ledger.Rules{Application: application}, state, c.Setting, c.Request))
 	case rehearse:
 		return nil, c.rehearse(application, state)
+	case rehearseTogether:
+		return nil, c.rehearseTogether(application, state)
 	default:
 		return application.Query(c.Name).AnswerJSON(app.NewView(state, app.Namespace, c.Moment), c.Request)
 	}
