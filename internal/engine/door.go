@@ -99,6 +99,31 @@ func (d *Door) Screen(raw [][]byte, backlog bool) *Batch {
 	return d.screen(raw, backlog, mempool.NotAdopted)
 }
 
+// ScreenAll is Screen for several clients' fresh transactions, which is far cheaper than for each if they are few.
+func (d *Door) ScreenAll(requests [][][]byte) []*Batch {
+	batches := make([]*Batch, len(requests))
+	// After one rehearsal has failed, the rest of its batch is refused.
+	if len(requests) > 1 && d.needsRehearsal() {
+		for i, raw := range requests {
+			batches[i] = d.Screen(raw, false)
+		}
+		return batches
+	}
+	all, first := d.Screen(slices.Concat(requests...), false), 0
+	for i, raw := range requests {
+		end := first + len(raw)
+		batches[i] = &Batch{Admissions: all.Admissions[first:end:end], candidates: all.candidates[first:end]}
+		first = end
+	}
+	return batches
+}
+
+func (d *Door) needsRehearsal() bool {
+	gate := d.machine.Load().OpenGate(d.clock.Now())
+	defer gate.Close()
+	return gate.NeedsRehearsal()
+}
+
 // Cost is the work that is left for Verify, in signatures of Ed25519.
 func (b *Batch) Cost() int { return verify.CostOf(b.candidates) }
 
@@ -174,7 +199,7 @@ func (b *Batch) answer(untilRoom time.Duration) {
 		}
 		b.Admissions[i].Err = refusal
 		if c.Tx != nil {
-			b.Admissions[i].ID, b.Admissions[i].Copy = c.Tx.ID, c.Copy
+			b.Admissions[i].ID, b.Admissions[i].Copy, b.Admissions[i].Pooled = c.Tx.ID, c.Copy, c.Pooled
 		}
 	}
 }

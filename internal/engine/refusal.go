@@ -18,6 +18,8 @@ type Admission struct {
 	Err *Refusal
 	// Copy means that the node had it already.
 	Copy bool
+	// Pooled means that this call put it in the pool, where it waits only for a block.
+	Pooled bool
 }
 
 // A Refusal says why a node did not take a transaction.

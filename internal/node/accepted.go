@@ -2,6 +2,7 @@ package node
 
 import (
 	"path/filepath"
+	"slices"
 
 	"harbor/chain"
 	"harbor/internal/engine"
@@ -16,14 +17,24 @@ func (n *Node) recallAccepted() {
 	n.engine.Recall(raw)
 }
 
-// noteAccepted runs without the hold on the engine, so a slow write delays answers and no vote.
-func (n *Node) noteAccepted(admissions []engine.Admission) {
-	ids := make([]chain.TxID, 0, len(admissions))
+// keepAccepted runs without the hold on the engine, so a slow write delays answers and no vote.
+func (n *Node) keepAccepted(batches []*engine.Batch) {
+	// One that is saved already needs no record.
+	waits := func(a engine.Admission) bool { return a.Err == nil && (!a.Copy || n.engine.Pending(a.ID)) }
+	if slices.ContainsFunc(batches, func(b *engine.Batch) bool { return slices.ContainsFunc(b.Admissions, waits) }) {
+		n.accepted.Keep(n.engine.Clients())
+	}
+}
+
+// forgetRefused is for each caller to wait for alone, since a disk that hangs holds it up for good.
+func (n *Node) forgetRefused(admissions []engine.Admission) {
+	var ids []chain.TxID
 	for _, admission := range admissions {
-		// One that is saved already needs no record.
-		if admission.Err != nil || n.engine.Pending(admission.ID) {
+		if admission.Err != nil {
 			ids = append(ids, admission.ID)
 		}
 	}
-	n.accepted.Note(n.engine.Clients(), ids)
+	if len(ids) > 0 {
+		n.accepted.Forget(n.engine.Clients(), ids)
+	}
 }

@@ -14,14 +14,25 @@ import (
 	"harbor/internal/storage/state"
 )
 
-// An entrance is the way of clients' transactions into the pool. Each call screens its own. Those that come together
-// then share one batch of signatures, one hold on the engine and one write to the file of accepted transactions.
+// An entrance is the way of clients' transactions into the pool. Calls that come together share one batch of signatures,
+// one hold on the engine and one write to the file of accepted transactions.
 //
-// The API has given the calls their turns, and bounds them. Here they keep their order.
+// The API has given the calls their turns, and bounds them.
 type entrance struct {
 	screening, verifying halfOfCores
-	batches              *gather.Gatherer[*engine.Batch]
+	groups               *gather.Gatherer[*submission]
 }
+
+// A submission is one call's transactions.
+type submission struct {
+	raw    [][]byte
+	settle func(saved bool)
+	// batch is nil until they are screened, and stays so if the state cannot be read.
+	batch *engine.Batch
+}
+
+// fewToScreen is the most fresh transactions that a call leaves to its group to screen. More are worth a core of their own.
+const fewToScreen = 8
 
 func (n *Node) openEntrance() {
 	n.entrance = entrance{newHalfOfCores(), newHalfOfCores(), gather.New(verify.FullBatch, n.admit)}
@@ -32,23 +43,55 @@ func (s service) Submit(raw [][]byte, backlog bool, settle func(saved bool)) []e
 	if !s.hasEndedBy(s.newest.Load().Height) {
 		s.awaitPeers(standing.Glance)
 	}
-	var batch *engine.Batch
-	var unread error
-	s.entrance.screening.do(func() { unread = state.Caught(func() { batch = s.engine.Screen(raw, backlog) }) })
-	if unread != nil {
+	own := &submission{raw: raw, settle: settle}
+	if len(raw) <= fewToScreen && !backlog {
+		s.entrance.groups.Do(own, len(raw))
+	} else if s.screen(func() { own.batch = s.engine.Screen(raw, backlog) }) {
+		s.entrance.groups.Do(own, own.batch.Cost())
+	}
+	if own.batch == nil {
 		stopping := &engine.Refusal{Code: engine.RefusedCatchingUp, Detail: "this node cannot read its state from its disk; try another"}
 		return slices.Repeat([]engine.Admission{{Err: stopping}}, len(raw))
 	}
-	batch.Settle = settle
-	s.entrance.batches.Do(batch, batch.Cost())
-	s.noteAccepted(batch.Admissions)
-	s.metrics.admitted(batch.Admissions)
-	return batch.Admissions
+	s.forgetRefused(own.batch.Admissions)
+	s.metrics.admitted(own.batch.Admissions)
+	return own.batch.Admissions
 }
 
-func (n *Node) admit(batches []*engine.Batch, _ func()) {
+// screen reports whether the state could be read.
+func (n *Node) screen(work func()) (isRead bool) {
+	n.entrance.screening.do(func() { isRead = state.Caught(work) == nil })
+	return isRead
+}
+
+func (n *Node) admit(group []*submission, yield func()) {
+	n.screenTheFew(group)
+	batches := make([]*engine.Batch, 0, len(group))
+	for _, s := range group {
+		if s.batch != nil {
+			s.batch.Settle, batches = s.settle, append(batches, s.batch)
+		}
+	}
 	n.entrance.verifying.do(func() { n.engine.Verify(batches...) })
 	n.with(func(e *engine.Engine) { e.Admit(batches...) })
+	yield()
+	n.keepAccepted(batches)
+}
+
+func (n *Node) screenTheFew(group []*submission) {
+	few := slices.DeleteFunc(slices.Clone(group), func(s *submission) bool { return s.batch != nil })
+	if len(few) == 0 {
+		return
+	}
+	requests := make([][][]byte, len(few))
+	for i, s := range few {
+		requests[i] = s.raw
+	}
+	n.screen(func() {
+		for i, batch := range n.engine.ScreenAll(requests) {
+			few[i].batch = batch
+		}
+	})
 }
 
 // halfOfCores runs jobs in their order, on half of the threads that the process has just then, so that a flood leaves consensus its share.

@@ -128,7 +128,8 @@ func (in *Pools) add(pool *mempool.Pool, candidates []verify.Candidate, owner fu
 		}
 	}
 	pool.AddAll(entries, in.final(), func(i int, refusal error) { standing[i].Err = refusal })
-	for _, entry := range entries {
+	for i, entry := range entries {
+		standing[i].Pooled = entry.IsReady()
 		if entry.IsReady() || entry.IsParked() && pool == in.Offers {
 			useful++
 		}

@@ -2,7 +2,6 @@ package mempool
 
 import (
 	"bytes"
-	"slices"
 
 	"harbor/chain"
 )
@@ -46,11 +45,4 @@ func (p *Pool) FindHeld(txs []*chain.Tx, held []bool) {
 			held[i] = true
 		}
 	}
-}
-
-// All returns every transaction, the ready ones first.
-func (p *Pool) All() []*chain.Tx {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	return slices.Concat(TxsOf(p.ready.entries), p.recalled.inOrder, TxsOf(p.Parked()))
 }

@@ -81,7 +81,7 @@ const minWeight = 256
 
 func weight(tx *chain.Tx) int { return max(len(tx.Raw), minWeight) }
 
-// A Pool is a table of transactions by id. One goroutine changes it, and any may call Has, FindHeld, Find and All, or use a Tab.
+// A Pool is a table of transactions by id. One goroutine changes it, and any may call what find.go and changes.go have, or use a Tab.
 //
 // An entry is ready once the transaction that it names as After is saved or is ready itself, and ready
 // entries are kept in an order in which a block can run them. An owner may hold no more than is still
@@ -112,6 +112,7 @@ type Pool struct {
 	failedIn map[chain.Address]uint64
 
 	recalled recalled
+	diary    diary
 	window   window
 }
 
@@ -286,6 +287,7 @@ func (p *Pool) add(e *Entry, final Ledger) error {
 	}
 	if err == nil {
 		p.pledges.add(e, amount)
+		p.diary.noteAdded(e)
 	}
 	return err
 }

@@ -26,8 +26,18 @@ func (r *recalled) drop(isOver func(*chain.Tx) bool) {
 	}
 }
 
-func (r *recalled) dropOver(final Ledger) {
-	r.drop(func(tx *chain.Tx) bool { return tx.Guard.Expiry <= final.Time || final.Saved(tx.ID) })
+func (p *Pool) sweepRecalled(final Ledger) {
+	p.recalled.drop(func(tx *chain.Tx) bool { return final.Saved(tx.ID) })
+	p.loseRecalled(func(tx *chain.Tx) bool { return tx.Guard.Expiry <= final.Time })
+}
+
+func (p *Pool) loseRecalled(isOver func(*chain.Tx) bool) {
+	for _, tx := range p.recalled.inOrder {
+		if isOver(tx) && p.byID.get(&tx.ID) == nil {
+			p.diary.noteLost(tx.ID)
+		}
+	}
+	p.recalled.drop(isOver)
 }
 
 // Recall takes transactions whose signatures have been checked. They leave once saved or expired, or by DropRecalled.
@@ -49,5 +59,5 @@ func (p *Pool) Recalled() []*chain.Tx { return p.recalled.inOrder }
 func (p *Pool) DropRecalled(ids map[chain.TxID]bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.recalled.drop(func(tx *chain.Tx) bool { return ids[tx.ID] })
+	p.loseRecalled(func(tx *chain.Tx) bool { return ids[tx.ID] })
 }

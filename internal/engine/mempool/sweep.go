@@ -12,7 +12,7 @@ func (p *Pool) Sweep(final Ledger, stands func(*Entry) bool, left func(e *Entry,
 	defer p.mutex.Unlock()
 	p.now = final.Time
 	p.orphans.forget(final.Time)
-	p.recalled.dropOver(final)
+	p.sweepRecalled(final)
 	p.pledges = emptied(p.pledges)
 	wasted := 0
 	// A ready entry lies after its predecessor, whose fate is thus known.
@@ -63,6 +63,7 @@ func (p *Pool) reconsider(e *Entry, final Ledger, stands func(*Entry) bool) (sta
 func (p *Pool) compact() {
 	p.ready.entries = slices.DeleteFunc(p.ready.entries, (*Entry).Gone)
 	p.parked.entries = slices.DeleteFunc(p.parked.entries, hasLeftParking)
+	p.diary.added = slices.DeleteFunc(p.diary.added, (*Entry).Gone)
 	p.ready.refile()
 	p.byID.empty()
 	for some := range slices.Chunk(p.ready.entries, AtOnce) {
@@ -106,6 +107,9 @@ func (p *Pool) remove(e *Entry) {
 	}
 	e.gone = true
 	p.byID.live--
+	if !e.saved {
+		p.diary.noteLost(e.ID)
+	}
 	if e.Settle != nil {
 		e.Settle(e.saved)
 	}

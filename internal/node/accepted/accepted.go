@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/mempool"
 	"harbor/internal/storage/disk"
 )
 
@@ -26,7 +27,9 @@ const (
 	// The file is written afresh once it is twice as large as it began, and slackBytes more. So a byte is copied once on average.
 	slackBytes = 256 << 10
 	// mostBytes is more than that makes of a full pool.
-	mostBytes = 64 << 20
+	mostBytes = 8 * chain.MaxBlockTxBytes
+	// mostStale bounds the lost ids that are kept while writes fail. It is more than a file has.
+	mostStale = mostBytes / 256
 	// patience is how long an answer waits for a disk that may hang.
 	patience = time.Second
 )
@@ -40,8 +43,9 @@ const (
 
 // A Pool holds the transactions for which a node answers.
 type Pool interface {
-	Find(chain.TxID) *chain.Tx
-	All() []*chain.Tx
+	Has(chain.TxID) bool
+	TakeChanges(whole bool) mempool.Changes
+	MayHaveLost(chain.TxID) bool
 }
 
 // A Log is the file. Any goroutine may use it.
@@ -53,27 +57,28 @@ type Log struct {
 	turn chan struct{}
 	// file is nil while its content is in doubt, which is at first and after a failure.
 	file                disk.File
+	out                 *bufio.Writer
 	size, fullAt        int64
 	isFailing, isClosed bool
 
 	// isBehind means that an answer was given without a turn.
 	isBehind atomic.Bool
 
-	// mutex is never held during a write. The pool is read under it, so nothing is on its way to the file unlisted.
+	// mutex is never held during a write. The pool's changes are taken under it, so a lost id is always either here or there.
 	mutex sync.Mutex
-	// holds has all that the next start might recall, or is nil if that is unknown. drafted has what a rewrite is adding.
-	holds, drafted map[chain.TxID]bool
+	// stale has the ids that the next start might recall though the pool may lack them, or is nil if those are unknown.
+	stale map[chain.TxID]bool
 }
 
 // Open returns a folder's log and the transactions in it, oldest first. Some may have been saved.
 func Open(folder disk.FS, log *slog.Logger) (_ *Log, raw [][]byte) {
 	data, err := read(folder)
-	raw, holds := parse(data)
+	raw, stale := parse(data)
 	if err != nil {
-		holds = nil
+		stale = nil
 		log.Warn("some transactions that this node accepted before its start may be forgotten", "cause", err)
 	}
-	return &Log{folder: folder, log: log, turn: make(chan struct{}, 1), holds: holds}, raw
+	return &Log{folder: folder, log: log, turn: make(chan struct{}, 1), out: bufio.NewWriterSize(nil, slackBytes/4), stale: stale}, raw
 }
 
 func read(folder disk.FS) ([]byte, error) {
@@ -124,19 +129,29 @@ func appendRecord(out []byte, offset int64, kind byte, id chain.TxID, raw []byte
 	return append(out, disk.Checksum(out[start:], offset+int64(start))...)
 }
 
-// Note comes before a node answers for some ids. After it, a start recalls just those of them that the pool holds.
+// Keep comes before a node says that it has accepted transactions. After it, a start recalls all that the pool held.
 //
 // A failure changes no answer, since the pool may still get them saved. Nor does a write that outlasts its patience.
-func (l *Log) Note(pool Pool, ids []chain.TxID) {
-	var late <-chan time.Time
-	switch anyWaits, anyIsGone := l.compare(pool, ids); {
-	case anyIsGone:
-		// To refuse what a start would recall is a false answer, which is worse than none.
-	case anyWaits:
-		late = time.After(patience)
-	default:
-		return
+func (l *Log) Keep(pool Pool) { l.catchUp(pool, time.After(patience), false) }
+
+// Forget comes before a node refuses some ids. After it, a start recalls none of them that the pool lacks.
+//
+// It waits for the disk without end, since to refuse what a start would recall is a false answer, which is worse than none.
+func (l *Log) Forget(pool Pool, ids []chain.TxID) {
+	if l.mightRecall(pool, ids) {
+		l.catchUp(pool, nil, true)
 	}
+}
+
+func (l *Log) mightRecall(pool Pool, ids []chain.TxID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(ids, func(id chain.TxID) bool {
+		return (l.stale == nil || l.stale[id] || pool.MayHaveLost(id)) && !pool.Has(id)
+	})
+}
+
+func (l *Log) catchUp(pool Pool, late <-chan time.Time, mustForget bool) {
 	select {
 	case l.turn <- struct{}{}:
 	case <-late:
@@ -145,10 +160,9 @@ func (l *Log) Note(pool Pool, ids []chain.TxID) {
 	}
 	written := make(chan struct{})
 	go func() {
-		l.write(pool, ids)
+		l.write(pool, mustForget)
 		if l.isBehind.Swap(false) {
-			l.closeFile()
-			l.write(pool, nil)
+			l.write(pool, false)
 		}
 		<-l.turn
 		close(written)
@@ -159,77 +173,63 @@ func (l *Log) Note(pool Pool, ids []chain.TxID) {
 	}
 }
 
-// compare reports whether the pool holds any of some ids, and whether it lacks any that a start might recall.
-func (l *Log) compare(pool Pool, ids []chain.TxID) (anyWaits, anyIsGone bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, id := range ids {
-		if pool.Find(id) != nil {
-			anyWaits = true
-		} else if l.holds == nil || l.holds[id] || l.drafted[id] {
-			anyIsGone = true
-		}
-	}
-	return anyWaits, anyIsGone
-}
-
-func (l *Log) write(pool Pool, ids []chain.TxID) {
+func (l *Log) write(pool Pool, mustForget bool) {
 	if l.isClosed {
 		return
 	}
-	var err error
-	if l.file == nil || l.size >= l.fullAt {
-		err = l.rewrite(pool)
-	} else {
-		err = l.extend(pool, ids)
+	changes, apply := l.takeChanges(pool), l.extend
+	if changes.IsWhole {
+		apply = l.rewrite
 	}
-	if err != nil {
-		l.giveUp(err, pool, ids)
+	err := apply(changes)
+	if err == nil {
+		l.clearStale()
+	} else {
+		l.giveUp(err, mustForget)
 	}
 	l.isFailing = err != nil
 }
 
-func (l *Log) extend(pool Pool, ids []chain.TxID) error {
-	var out []byte
-	var gone []chain.TxID
+func (l *Log) takeChanges(pool Pool) mempool.Changes {
 	l.mutex.Lock()
-	for _, id := range ids {
-		switch tx := pool.Find(id); {
-		case tx != nil && !l.holds[id]:
-			out, l.holds[id] = appendRecord(out, l.size, kindWaits, id, tx.Raw), true
-		case tx == nil && l.holds[id]:
-			out, gone = appendRecord(out, l.size, kindGone, id, nil), append(gone, id)
+	defer l.mutex.Unlock()
+	changes := pool.TakeChanges(l.file == nil || l.size >= l.fullAt)
+	if changes.HasLostCount || len(l.stale) > mostStale {
+		l.stale = nil
+	}
+	if l.stale != nil {
+		for _, id := range changes.Lost {
+			l.stale[id] = true
 		}
 	}
-	l.mutex.Unlock()
-	if len(out) == 0 {
-		return nil
-	}
-	if _, err := l.file.WriteAt(out, l.size); err != nil {
-		return err
-	}
-	l.size += int64(len(out))
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, id := range gone {
-		delete(l.holds, id)
-	}
-	return nil
+	return changes
 }
 
-// draft returns what a rewrite will hold.
-func (l *Log) draft(pool Pool) []*chain.Tx {
+func (l *Log) clearStale() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	txs := pool.All()
-	l.drafted = make(map[chain.TxID]bool, len(txs))
-	for _, tx := range txs {
-		l.drafted[tx.ID] = true
-	}
-	return txs
+	l.stale = map[chain.TxID]bool{}
 }
 
-func (l *Log) rewrite(pool Pool) error {
+func (l *Log) extend(changes mempool.Changes) error {
+	l.out.Reset(io.NewOffsetWriter(l.file, l.size))
+	for _, id := range changes.Lost {
+		l.put(kindGone, id, nil)
+	}
+	for _, tx := range changes.Added {
+		l.put(kindWaits, tx.ID, tx.Raw)
+	}
+	return l.out.Flush()
+}
+
+// put leaves a failure to the flush.
+func (l *Log) put(kind byte, id chain.TxID, raw []byte) {
+	record := appendRecord(l.out.AvailableBuffer(), l.size, kind, id, raw)
+	_, _ = l.out.Write(record)
+	l.size += int64(len(record))
+}
+
+func (l *Log) rewrite(whole mempool.Changes) error {
 	l.closeFile()
 	file, err := l.folder.Open(draftName)
 	if err != nil {
@@ -239,33 +239,22 @@ func (l *Log) rewrite(pool Pool) error {
 	if err := file.Truncate(0); err != nil {
 		return err
 	}
-	out := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), slackBytes/4)
-	for _, tx := range l.draft(pool) {
-		written, err := out.Write(appendRecord(out.AvailableBuffer(), l.size, kindWaits, tx.ID, tx.Raw))
-		if err != nil {
-			return err
-		}
-		l.size += int64(written)
+	if err := l.extend(mempool.Changes{Added: whole.Added}); err != nil {
+		return err
 	}
 	l.fullAt = 2*l.size + slackBytes
-	if err := out.Flush(); err != nil {
-		return err
-	}
-	if err := l.folder.Rename(draftName, name); err != nil {
-		return err
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.holds, l.drafted = l.drafted, nil
-	return nil
+	return l.folder.Rename(draftName, name)
 }
 
 // giveUp leaves the file as it was, unless a start might then recall what is about to be refused. A full disk still lets it go.
-func (l *Log) giveUp(cause error, pool Pool, ids []chain.TxID) {
+func (l *Log) giveUp(cause error, mustForget bool) {
 	l.closeFile()
 	left := l.remove(draftName)
-	if slices.ContainsFunc(ids, func(id chain.TxID) bool { return pool.Find(id) == nil }) {
+	if mustForget {
 		left = cmp.Or(l.remove(name), left)
+	}
+	if mustForget && left == nil {
+		l.clearStale()
 	}
 	if !l.isFailing {
 		l.log.Warn("a restart would make this node forget transactions that it has accepted", "cause", errors.Join(cause, left))

@@ -2,18 +2,20 @@ package accepted
 
 import (
 	"bytes"
+	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"harbor/chain"
+	"harbor/internal/engine/mempool"
 	"harbor/internal/knownbug"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/disk/memdisk"
@@ -23,50 +25,48 @@ import (
 type host struct {
 	disk    *memdisk.Disk
 	log     *Log
-	mutex   sync.Mutex
+	pool    *mempool.Pool
 	waiting []*chain.Tx
 	count   int
 }
 
 func newHost() *host {
-	h := &host{disk: memdisk.New()}
+	h := &host{disk: memdisk.New(), pool: mempool.New(1<<30, 0)}
 	h.log, _ = Open(h.disk, slog.New(slog.DiscardHandler))
 	return h
 }
 
-func (h *host) All() []*chain.Tx {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.waiting
-}
-
-func (h *host) hold(txs []*chain.Tx) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.waiting = txs
-}
-
-func (h *host) Find(id chain.TxID) *chain.Tx {
-	waiting := h.All()
-	if at := slices.IndexFunc(waiting, func(tx *chain.Tx) bool { return tx.ID == id }); at >= 0 {
-		return waiting[at]
-	}
-	return nil
-}
-
 func (h *host) accept() *chain.Tx {
 	h.count++
-	id := chain.TxID{byte(h.count), byte(h.count >> 8)}
+	id := chain.TxID{8: byte(h.count), byte(h.count >> 8), byte(h.count >> 16)}
 	tx := &chain.Tx{ID: id, Raw: bytes.Repeat(id[:], 32)}
-	h.hold(append(h.waiting, tx))
-	h.log.Note(h, []chain.TxID{id})
+	tx.Guard.Expiry = chain.EndOfTime
+	h.add(tx)
+	h.log.Keep(h.pool)
 	return tx
+}
+
+func (h *host) add(tx *chain.Tx) {
+	if err := h.pool.Add(&mempool.Entry{Tx: tx}, mempool.Ledger{Saved: func(chain.TxID) bool { return false }}); err != nil {
+		panic(err)
+	}
+	h.waiting = append(h.waiting, tx)
+}
+
+// keepOnly has the others leave the pool, saved or not.
+func (h *host) keepOnly(txs []*chain.Tx, areSaved bool) {
+	stays := func(id chain.TxID) bool {
+		return slices.ContainsFunc(txs, func(tx *chain.Tx) bool { return tx.ID == id })
+	}
+	final := mempool.Ledger{Saved: func(id chain.TxID) bool { return areSaved && !stays(id) }}
+	h.pool.Sweep(final, func(e *mempool.Entry) bool { return stays(e.ID) }, func(*mempool.Entry, bool) {})
+	h.waiting = txs
 }
 
 func (h *host) refuseOldest() {
 	id := h.waiting[0].ID
-	h.hold(h.waiting[1:])
-	h.log.Note(h, []chain.TxID{id})
+	h.keepOnly(h.waiting[1:], false)
+	h.log.Forget(h.pool, []chain.TxID{id})
 }
 
 func (h *host) recalled() [][]byte {
@@ -83,7 +83,7 @@ func TestTheLogStaysSmallAndKeepsWhatWaits(t *testing.T) {
 			recalled := h.recalled()
 			require.Equal(t, [][]byte{lasting.Raw, newest.Raw}, [][]byte{recalled[0], recalled[len(recalled)-1]})
 		}
-		h.waiting = h.waiting[:1]
+		h.keepOnly(h.waiting[:1], true)
 		require.Less(t, h.disk.Used(), int64(slackBytes+8<<10))
 	}
 	require.Zero(t, h.disk.Flushes())
@@ -104,6 +104,55 @@ func TestWhatWasRefusedIsNotRecalled(t *testing.T) {
 		newest := h.accept()
 		require.Equal(t, [][]byte{kept.Raw, newest.Raw}, h.recalled(), name)
 	}
+}
+
+// However transactions come, leave and come again between writes, the answer that follows is true of the next start.
+func TestAStartAgreesWithEveryAnswer(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h := newHost()
+		var lost []*chain.Tx
+		h.accept()
+		isRecalled := func(tx *chain.Tx) bool {
+			return slices.ContainsFunc(h.recalled(), func(raw []byte) bool { return bytes.Equal(raw, tx.Raw) })
+		}
+		for _, step := range rapid.SliceOfN(rapid.IntRange(0, 5), 1, 60).Draw(t, "steps") {
+			switch {
+			case step == 0:
+				h.accept()
+				for _, tx := range h.waiting {
+					require.True(t, isRecalled(tx))
+				}
+			case step == 1 && len(h.waiting) > 0:
+				lost = append(lost, h.waiting[0])
+				h.keepOnly(h.waiting[1:], false)
+			case step == 2 && len(lost) > 0:
+				h.add(lost[0])
+				lost = lost[1:]
+			case step == 3 && len(lost) > 0:
+				h.log.Forget(h.pool, []chain.TxID{lost[0].ID})
+				require.False(t, isRecalled(lost[0]))
+			case step == 4:
+				h.log.fullAt = 0
+			case step == 5:
+				h.disk.SetCapacity(max(h.disk.Used(), 1))
+				h.log.Keep(h.pool)
+				h.disk.SetCapacity(0)
+			}
+		}
+	})
+}
+
+func TestARefusalIsTrueAfterMoreLossesThanThePoolCounts(t *testing.T) {
+	h := newHost()
+	first := h.accept()
+	for i := range uint32(1 << 17) {
+		tx := &chain.Tx{Raw: []byte{0}}
+		binary.LittleEndian.PutUint32(tx.ID[12:], i+1)
+		h.add(tx)
+	}
+	h.keepOnly(nil, false)
+	h.log.Forget(h.pool, []chain.TxID{first.ID})
+	require.Empty(t, h.recalled())
 }
 
 func TestAKillAtAnyStepKeepsWhatWasAnswered(t *testing.T) {
@@ -176,7 +225,7 @@ func TestAHungDiskHoldsUpOnlyARefusalThatAStartWouldUndo(t *testing.T) {
 			began := time.Now()
 			h.accept()
 			h.accept()
-			h.log.Note(h, []chain.TxID{{0xff}})
+			h.log.Forget(h.pool, []chain.TxID{{0xff}})
 			require.Equal(t, 2*patience, time.Since(began), "a stranger's refusal waits for nothing")
 
 			var isRefused atomic.Bool
