@@ -55,7 +55,7 @@ func New(limit int) *Budget {
 // Take reports whether a caller got an amount. It may cut off others to make room, and then waits for
 // them to leave, so it must not be called under a lock that they need.
 func (b *Budget) Take(c *Caller, amount int) bool {
-	for amount <= b.limit && !c.isCut() {
+	for amount <= b.limit && !c.IsCut() {
 		taken, waiting, loser := b.takeOrChoose(c, amount)
 		switch {
 		case loser != nil:
@@ -111,6 +111,13 @@ func (b *Budget) Free() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return max(b.limit-b.used-b.owed, 0)
+}
+
+// HeldBy returns the amount that a caller holds.
+func (b *Budget) HeldBy(c *Caller) int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.callers[c]
 }
 
 func (b *Budget) takeOrChoose(c *Caller, amount int) (taken bool, waiting *taker, loser *Caller) {

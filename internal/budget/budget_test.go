@@ -32,9 +32,9 @@ func TestOneCallerMayUseAllUntilAnotherNeedsSome(t *testing.T) {
 	b := New(100)
 	greedy := holding(t, b, "192.0.2.1:1", 100)
 	require.False(t, b.Take(greedy, 1))
-	require.False(t, greedy.isCut())
+	require.False(t, greedy.IsCut())
 	holding(t, b, "192.0.2.2:1", 10)
-	require.True(t, greedy.isCut())
+	require.True(t, greedy.IsCut())
 	require.Equal(t, 90, b.Free())
 	require.False(t, b.Take(greedy, 1))
 }
@@ -48,7 +48,7 @@ func TestMoreConnectionsAndAddressesOfOneNetworkWinAHostNothing(t *testing.T) {
 	require.False(t, b.Take(busy(b, "[2001:db8::ffff]:1"), 1))
 	require.True(t, b.Take(honest, 10))
 	require.False(t, b.Take(honest, 30), "it would hold the most")
-	require.False(t, honest.isCut())
+	require.False(t, honest.IsCut())
 }
 
 func TestNoCrowdShutsOutTheProcesssOwnMachine(t *testing.T) {
@@ -69,7 +69,7 @@ func TestCallerThatKeepsTheProcessWaitingGivesWayFirst(t *testing.T) {
 		time.Sleep(stalledAfter)
 		done()
 		holding(t, b, "192.0.2.1:4", 5)
-		require.Equal(t, []bool{false, true, false}, []bool{large.isCut(), stuck.isCut(), moving.isCut()})
+		require.Equal(t, []bool{false, true, false}, []bool{large.IsCut(), stuck.IsCut(), moving.IsCut()})
 	})
 }
 
@@ -86,7 +86,7 @@ func TestPauseBetweenCallsCostsNoConnectionUntilTheIdleHoldMost(t *testing.T) {
 		time.Sleep(stalledAfter)
 		require.False(t, b.Take(greedy, 1))
 		growing := holding(t, b, "192.0.2.1:3", 10)
-		require.Equal(t, []bool{false, true}, []bool{pausing.isCut(), greedy.isCut()})
+		require.Equal(t, []bool{false, true}, []bool{pausing.IsCut(), greedy.IsCut()})
 
 		for port := range 89 {
 			idle(10 + port)
@@ -214,11 +214,11 @@ func TestARequestThatLiesUnreadOutlastsAnyNumberOfSilentConnections(t *testing.T
 	for range 10 * places {
 		enter("")
 	}
-	require.False(t, honest.isCut())
+	require.False(t, honest.IsCut())
 	for range 10 * places {
 		enter("G /")
 	}
-	require.True(t, honest.isCut(), "a crowd that sends something must not be able to keep the places")
+	require.True(t, honest.IsCut(), "a crowd that sends something must not be able to keep the places")
 }
 
 func TestAHostsLineHoldsUpNoOtherHostAndServesBothItsEnds(t *testing.T) {
@@ -332,8 +332,25 @@ func TestNoCrowdOfAddressesTakesTheAdmittedsPlaces(t *testing.T) {
 		}
 	}
 	for _, host := range hosts {
-		require.False(t, host.isCut())
+		require.False(t, host.IsCut())
 		require.NoError(t, host.Close())
 	}
 	require.Equal(t, 8, listener.known.Free())
+}
+
+func TestACallerThatIsCutOffKeepsItsConnectionOnlyForWhatItIsOwed(t *testing.T) {
+	for answeredAfter, want := range map[time.Duration]time.Duration{time.Millisecond: time.Millisecond + lastPacketsFor, time.Hour: lastWordsFor} {
+		synctest.Test(t, func(t *testing.T) {
+			c, began := NewCaller("10.0.0.1:1", func() {}), time.Now()
+			answered, isThere := c.Owe()
+			require.True(t, isThere)
+			defer time.AfterFunc(answeredAfter, answered).Stop()
+			c.Cut()
+			require.False(t, New(1).Take(c, 1))
+			_, isThere = c.Owe()
+			require.False(t, isThere)
+			<-c.Ended()
+			require.Equal(t, want, time.Since(began))
+		})
+	}
 }

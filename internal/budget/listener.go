@@ -6,6 +6,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // FileShare returns how many connections one listener may hold: most, or a quarter of the files that
@@ -24,6 +26,8 @@ type Listener struct {
 	net.Listener
 	// known has the places of those who have proved who they are, and places those of all others.
 	places, known *Budget
+	// lingering has half as many places again, for those who have been cut off and are owed answers.
+	lingering *semaphore.Weighted
 	// While all places are taken, connections come in a gap apart, and the next no sooner than due.
 	gap time.Duration
 	due time.Time
@@ -41,7 +45,10 @@ const (
 func Limit(listener net.Listener, most int) *Listener {
 	places := New(FileShare(most))
 	places.sparesUnread = true
-	return &Listener{Listener: listener, places: places, known: New(places.limit), gap: min(fastestTurnover/time.Duration(max(places.limit, 1)), widestGap)}
+	return &Listener{
+		Listener: listener, places: places, known: New(places.limit), lingering: semaphore.NewWeighted(int64(places.limit / 2)),
+		gap: min(fastestTurnover/time.Duration(max(places.limit, 1)), widestGap),
+	}
 }
 
 const tooManyConnections = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\ntoo many connections; try again, or ask another node\n"
@@ -55,14 +62,15 @@ func (l *Listener) Accept() (net.Conn, error) {
 		}
 		l.pace()
 		c := &Conn{Conn: socket, listener: l}
-		// A place stands for a file, so it is free once the socket is closed. Waiting for the connection's
+		// A socket that fails to close is gone all the same.
+		c.Caller = NewCaller(socket.RemoteAddr().String(), func() { _ = socket.Close() })
+		// A place stands for a file, so it is free once the socket is closed or lingers. Waiting for the connection's
 		// goroutine to notice would hold up every newcomer.
-		c.Caller = NewCaller(socket.RemoteAddr().String(), func() {
-			_ = socket.Close() // A socket that fails to close is gone all the same.
+		c.leave = func() {
 			l.places.Give(c.Caller, 1)
 			l.known.Give(c.Caller, 1)
-		})
-		c.socket = socket
+		}
+		c.socket, c.lingering = socket, l.lingering
 		if l.places.Take(c.Caller, 1) {
 			return c, nil
 		}
@@ -97,7 +105,7 @@ func (c *Conn) Admit() {
 		if c.listener.known.Take(c.Caller, 1) {
 			c.listener.places.Give(c.Caller, 1)
 		}
-		if c.isCut() { // That may have come just before it took the place.
+		if c.IsCut() { // That may have come just before it took the place.
 			c.listener.known.Give(c.Caller, 1)
 		}
 	})
@@ -112,5 +120,6 @@ func (c *Conn) Refuse() {
 // Close frees the connection's place, and ends its waits for any budget.
 func (c *Conn) Close() error {
 	c.Cut()
+	c.hangUp()
 	return nil
 }

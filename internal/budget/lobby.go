@@ -40,7 +40,7 @@ func (l *Lobby) Enter(c *Conn) {
 	}
 	own := l.lines[c.host]
 	if len(own.waiting) > own.sweepAt {
-		own.waiting = slices.DeleteFunc(own.waiting, (*Conn).isCut)
+		own.waiting = slices.DeleteFunc(own.waiting, (*Conn).IsCut)
 		own.sweepAt = 2 * len(own.waiting)
 	}
 	if own.waiting = append(own.waiting, c); own.admitting < admitAtOnce {
@@ -70,7 +70,7 @@ func (l *Lobby) next(host netip.Addr, newest bool) (c *Conn) {
 		} else {
 			c, own.waiting = own.waiting[0], own.waiting[1:]
 		}
-		if !c.isCut() {
+		if !c.IsCut() {
 			return c
 		}
 	}

@@ -152,7 +152,7 @@ func (t *Throttle) release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.refill()
-	t.waiting = slices.DeleteFunc(t.waiting, func(w *waiter) bool { return w.caller.isCut() || isClosed(w.gone) })
+	t.waiting = slices.DeleteFunc(t.waiting, func(w *waiter) bool { return w.caller.IsCut() || isClosed(w.gone) })
 	for _, w := range t.waiting {
 		w.hostUsed, w.used = t.hosts[w.caller.host], max(t.callers[w.caller], lightUse)
 		// As in a Budget, a quarter is not held against the process's own machine.

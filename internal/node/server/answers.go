@@ -16,14 +16,19 @@ import (
 
 // holdAnswer pays for a message until its caller has taken it.
 func (c *call) holdAnswer(message any) (cost int, _ error) {
-	size, copies, price := proto.Size(message.(proto.Message)), answerCopies, answerByteTime
-	if c.json {
-		copies, price = jsonAnswerCopies, jsonByteTime
-	}
+	size := proto.Size(message.(proto.Message))
+	copies, price := c.answerPrices()
 	c.charge(time.Duration(size) * price)
 	// The largest block must stay readable, also as JSON.
 	cost = min(copies*size, memoryBudget/2)
 	return cost, c.hold(cost)
+}
+
+func (c *call) answerPrices() (copies int, byteTime time.Duration) {
+	if c.json {
+		return jsonAnswerCopies, jsonByteTime
+	}
+	return answerCopies, answerByteTime
 }
 
 // meter is an interceptor that makes every answer pay for its memory, and cuts off a stream whose
@@ -34,7 +39,7 @@ func (meter) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		callOf(ctx).keepOnlyDecoded()
 		response, err := next(ctx, request)
-		if err == nil {
+		if err == nil && callOf(ctx).answered == nil {
 			_, err = callOf(ctx).holdAnswer(response.Any())
 		}
 		if err != nil {

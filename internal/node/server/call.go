@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"harbor/internal/budget"
 )
@@ -34,6 +35,8 @@ const (
 	// admissionBytes is a parsed transaction with its answer, and watchedBytes an id that is awaited.
 	admissionBytes = 768
 	watchedBytes   = 256
+	// acceptanceBytes is an id in an answer.
+	acceptanceBytes = 80
 	// A decoded event, and a result with its proof, take so much beside their own bytes.
 	eventBytes, receiptBytes = 512, 1024
 )
@@ -53,7 +56,14 @@ type call struct {
 	memory   *budget.Budget
 	throttle *budget.Throttle
 	held     atomic.Int64
-	json     bool
+	// covered is how much of that its seat pays for, if it has one.
+	seats   *semaphore.Weighted
+	covered int
+	// hasTicket means that its connection has earned the call its way past the queues.
+	hasTicket bool
+	// answered is set once the call may have handed in transactions. It must then be answered, and has paid for that.
+	answered       func()
+	json, isSubmit bool
 	// compact means that the caller has asked for that form of answers and receipts.
 	compact atomic.Bool
 	control *http.ResponseController
@@ -70,9 +80,9 @@ type callKey struct{}
 
 func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 
-// hold takes bytes from the budget, until release or the call's end.
+// hold takes bytes from the call's seat or else from the budget, until release or the call's end.
 func (c *call) hold(size int) error {
-	if !c.memory.Take(c.caller, size) {
+	if beyond := c.beyondSeat(int(c.held.Load())+size, size); beyond > 0 && !c.memory.Take(c.caller, beyond) {
 		return errNoMemory()
 	}
 	c.held.Add(int64(size))
@@ -80,11 +90,23 @@ func (c *call) hold(size int) error {
 }
 
 func (c *call) release(size int) {
-	c.held.Add(-int64(size))
-	c.memory.Give(c.caller, size)
+	if beyond := c.beyondSeat(int(c.held.Add(-int64(size)))+size, size); beyond > 0 {
+		c.memory.Give(c.caller, beyond)
+	}
 }
 
-func (c *call) end() { c.release(int(c.held.Load())) }
+// beyondSeat returns how many of the last bytes of a holding are the budget's.
+func (c *call) beyondSeat(holding, last int) int { return min(holding-c.covered, last) }
+
+func (c *call) end() {
+	c.release(int(c.held.Load()))
+	if c.covered > 0 {
+		c.seats.Release(1)
+	}
+	if c.answered != nil {
+		c.answered()
+	}
+}
 
 // Setting a deadline fails only if the client has gone, and the next read or write reports that.
 

@@ -33,6 +33,8 @@ type connection struct {
 	// unpaid is the processor time of its last reads. Only the goroutine that reads uses it.
 	unpaid  time.Duration
 	writing atomic.Bool
+	// tickets each let a call of Submit take a seat as it begins.
+	tickets atomic.Int32
 	// streams counts the open streams of requests, and behind those that may have more to read.
 	streams, behind atomic.Int32
 
@@ -56,16 +58,16 @@ func connectionOf(ctx context.Context) *connection {
 	return c
 }
 
-// callerOf returns who makes a request, whose headers are complete. Without a connection, each is its own caller.
-func callerOf(r *http.Request, cancel func()) *budget.Caller {
+// callerOf returns the connection that makes a request, whose headers are complete.
+func callerOf(r *http.Request) (_ *budget.Caller, isKnown bool) {
 	c := connectionOf(r.Context())
 	if c == nil {
-		return budget.NewCaller(r.RemoteAddr, cancel)
+		return nil, false
 	}
 	if !c.writing.Load() {
 		c.clear(&c.backlog)
 	}
-	return c.Caller
+	return c.Caller, true
 }
 
 // closeIfIdle stands in for net/http's IdleTimeout. HTTP/2 starts that timer again while it closes a
@@ -100,6 +102,8 @@ func (c *connection) Read(data []byte) (int, error) {
 	// Also at no cost, this waits whenever calls wait for memory, since they read nothing meanwhile.
 	if !c.charge(tab, cost) || count > 0 && !c.payForRead(count) {
 		c.Cut()
+		// After an error net/http would write no more, and the caller may be owed answers.
+		<-c.Ended()
 		return 0, net.ErrClosed
 	}
 	return count, err

@@ -37,7 +37,7 @@ func newThrottle() *budget.Throttle {
 
 // awaitTurn is false if the client has gone.
 func (c *call) awaitTurn(ctx context.Context) bool {
-	return c.throttle.Await(c.caller, callTime, c.gone) && c.throttle.Yield(ctx, c.caller)
+	return c.throttle.Await(c.caller, callTime, c.gone) && (c.hasTicket || c.throttle.Yield(ctx, c.caller))
 }
 
 func (c *call) charge(cost time.Duration) { c.throttle.Charge(c.caller, cost) }

@@ -11,6 +11,7 @@ import (
 	connectcors "connectrpc.com/cors"
 	"connectrpc.com/grpcreflect"
 	"github.com/rs/cors"
+	"golang.org/x/sync/semaphore"
 
 	"harbor/api"
 	"harbor/api/harborv1"
@@ -59,6 +60,7 @@ type gate struct {
 	next     http.Handler
 	cors     *cors.Cors
 	memory   *budget.Budget
+	seats    *semaphore.Weighted
 	throttle *budget.Throttle
 	files    map[string]*budget.Budget
 	refusals *budget.Budget
@@ -67,7 +69,7 @@ type gate struct {
 
 func newGate(next http.Handler) *gate {
 	g := &gate{
-		next: next, memory: budget.New(memoryBudget), throttle: newThrottle(), files: map[string]*budget.Budget{},
+		next: next, memory: budget.New(memoryBudget), seats: newSeats(), throttle: newThrottle(), files: map[string]*budget.Budget{},
 		refusals: budget.New(maxRefusals), errors: connect.NewErrorWriter(),
 		// Any page may call any node: the API has no cookies or secrets, and all that it changes is signed.
 		cors: cors.New(cors.Options{
@@ -85,24 +87,28 @@ func newGate(next http.Handler) *gate {
 }
 
 func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithCancel(r.Context())
-	defer cancel()
+	ctx := r.Context()
+	caller, isKnown := callerOf(r)
+	if !isKnown {
+		// Without a connection, each request is its own caller.
+		var cancel func()
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		caller = budget.NewCaller(r.RemoteAddr, cancel)
+	}
 	c := &call{
-		caller: callerOf(r, cancel), memory: g.memory, throttle: g.throttle, control: http.NewResponseController(w), gone: ctx.Done(),
-		json: strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "json"),
+		caller: caller, memory: g.memory, seats: g.seats, throttle: g.throttle, control: http.NewResponseController(w), gone: ctx.Done(),
+		json: strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "json"), isSubmit: r.URL.Path == harborv1.LedgerServiceSubmitProcedure,
 	}
 	defer c.caller.Serve()()
-	defer c.end()
+	end := c.end
+	defer func() { end() }()
 	c.readWithin(slowAfter)
 	c.writeWithin(api.MaxWait + slowAfter)
 
 	serve := g.serve
-	if err := c.hold(callBytes + sizeOfHeaders(r)); err != nil {
-		if !g.refusals.Take(c.caller, 1) {
-			c.caller.Cut()
-			return
-		}
-		defer g.refusals.Give(c.caller, 1)
+	if err := c.begin(r); err != nil {
+		defer g.payForRefusal(c)()
 		c.writeWithin(time.Second)
 		serve = func(http.ResponseWriter, *http.Request) error { return err }
 	}
@@ -114,18 +120,57 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	})
 	out.cutHeaders()
-	// HTTP/2 would send the rest after the call has ended, when nothing pays for the wait.
-	if r.ProtoMajor == 2 {
+	// HTTP/2 would send the rest after the call has ended, when nothing pays for the wait. A seat can simply be kept
+	// so long, which saves a third of the frames.
+	switch closer, canTell := w.(streamCloser); {
+	case r.ProtoMajor != 2:
+	case canTell && c.fitsItsSeat() && ctx.Err() == nil:
+		closed := closer.CloseNotify()
+		end = func() { go func() { <-closed; c.end() }() }
+	default:
 		out.Flush()
 		c.dropDeadlines()
 	}
+}
+
+// A streamCloser tells when HTTP/2 is done with a stream. The request's context ends sooner, with the handler.
+type streamCloser interface{ CloseNotify() <-chan bool }
+
+func (c *call) begin(r *http.Request) error {
+	if c.isSubmit {
+		c.sitByTicket(r.Context())
+	}
+	if c.caller.IsCut() || c.wouldCrowd() {
+		return errNoMemory()
+	}
+	return c.hold(callBytes + sizeOfHeaders(r))
+}
+
+// payForRefusal ends the call without a word if too many are being refused. That costs a caller its connection, unless
+// it has come to hand in transactions.
+func (g *gate) payForRefusal(c *call) (done func()) {
+	isOwed := c.caller.IsOwed()
+	if isOwed {
+		c.sit()
+	}
+	switch isSpared := isOwed || c.isSubmit && !c.caller.IsCut(); {
+	case c.covered > 0:
+		return func() {}
+	case isSpared && g.refusals.Free() == 0:
+	case g.refusals.Take(c.caller, 1):
+		return func() { g.refusals.Give(c.caller, 1) }
+	case !isSpared:
+		c.caller.Cut()
+	}
+	panic(http.ErrAbortHandler)
 }
 
 // serve returns an error only if nothing has been answered.
 func (g *gate) serve(w http.ResponseWriter, r *http.Request) (err error) {
 	c, p := callOf(r.Context()), procedures[r.URL.Path]
 	if !c.awaitTurn(r.Context()) {
-		return unfinished(context.Canceled)
+		// Only a caller who has been cut off is still there to hear it.
+		return errNoMemory()
 	}
 	if files := g.files[r.URL.Path]; files != nil {
 		if !files.Take(c.caller, 1) {

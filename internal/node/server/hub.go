@@ -3,19 +3,20 @@ package server
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"harbor/api"
 	"harbor/chain"
+	"harbor/internal/engine"
 	"harbor/internal/sleep"
 	"harbor/internal/storage/blockstore"
 )
 
-// maxWatchedByCall is the most ids that one call may await.
-const maxWatchedByCall = 65_536
+// A call may await maxWatchedByCall ids, and beyond those maxPooledByCall that it has put in the pool. The pool bounds
+// these, and each takes a fifth as much memory here as there, so the call does not pay for them.
+const maxWatchedByCall, maxPooledByCall = 65_536, 1 << 20
 
 // statusDropped ends the wait of a call whose transaction has left the pool unsaved.
 const statusDropped = "dropped"
@@ -27,6 +28,8 @@ type outcome struct {
 	index  uint32
 	// status is api.StatusExpired, api.StatusUnknown or statusDropped if there is no height.
 	status string
+	// wasPooled is the claim that it ends.
+	wasPooled bool
 }
 
 // A hub tells watchers what became of their transactions. While there are any, one goroutine
@@ -40,45 +43,50 @@ type hub struct {
 	// wellUntil holds the node's Changed channel from when it was last found well.
 	wellUntil atomic.Value
 
-	mu       sync.Mutex
-	watching map[chain.TxID][]*watcher
-	watchers map[*watcher]struct{}
-	// peak is the most ids that watching has held.
-	peak    int
+	mu      sync.Mutex
+	ids     watchlist
 	running bool
 }
 
-// A watcher is one call's ids. The hub's lock guards its fields.
+// A watcher is one call's wait. The hub's lock guards its fields.
 type watcher struct {
-	// ids is true for a transaction that the call handed in, and false for one that it only named.
-	ids  map[chain.TxID]bool
-	news []outcome
-	wake sleep.Bell
-	// call has paid for room, which is the most ids and news that there have been, and coming of them are
+	// awaited counts its ids in the watchlist, and pooled those of them and of its news that it has put in the pool.
+	awaited, pooled int
+	news            []outcome
+	wake            sleep.Bell
+	isDropped       bool
+	// call has paid for room, which is the most other ids and news that there have been, and coming of them are
 	// promised to a request under way.
 	call         *call
 	room, coming int
 }
 
 func newHub(node Node) *hub {
-	return &hub{
-		node: node, lookups: newWorkers(maxWorkers), emptied: sleep.NewBell(),
-		watching: map[chain.TxID][]*watcher{}, watchers: map[*watcher]struct{}{},
-	}
+	return &hub{node: node, lookups: newWorkers(maxWorkers), emptied: sleep.NewBell(), ids: watchlist{byID: map[chain.TxID]watch{}}}
 }
 
 func newWatcher(ctx context.Context) *watcher {
-	return &watcher{ids: map[chain.TxID]bool{}, wake: sleep.NewBell(), call: callOf(ctx)}
+	return &watcher{wake: sleep.NewBell(), call: callOf(ctx)}
+}
+
+func (w *watcher) needed() int { return w.awaited + len(w.news) - w.pooled + w.coming }
+
+// shrink gives back the watcher's room, once most of it is empty.
+func (w *watcher) shrink() {
+	if needed := w.needed(); needed < w.room/4 {
+		w.call.release((w.room - needed) * watchedBytes)
+		w.room = needed
+	}
 }
 
 // makeRoom reports whether w may watch so many more ids, and pays for them.
 func (h *hub) makeRoom(w *watcher, count int) bool {
 	h.mu.Lock()
-	needed := len(w.ids) + len(w.news) + count
-	lacking := max(needed-w.room, 0)
 	w.coming = count
+	needed, pooled := w.needed(), w.pooled
+	lacking := max(needed-w.room, 0)
 	h.mu.Unlock()
-	if needed > maxWatchedByCall || lacking > 0 && w.call.hold(lacking*watchedBytes) != nil {
+	if needed > maxWatchedByCall || pooled > maxPooledByCall || lacking > 0 && w.call.hold(lacking*watchedBytes) != nil {
 		return false
 	}
 	h.mu.Lock()
@@ -87,43 +95,33 @@ func (h *hub) makeRoom(w *watcher, count int) bool {
 	return true
 }
 
-// shrunk returns a copy of a map, which is the only way to free the room that it once needed.
-func shrunk[Value any](wide map[chain.TxID]Value) map[chain.TxID]Value {
-	narrow := make(map[chain.TxID]Value, len(wide))
-	maps.Copy(narrow, wide)
-	return narrow
-}
-
-// shrink gives back the room of w and of the hub, once most of it is empty.
-func (h *hub) shrink(w *watcher) {
-	if needed := len(w.ids) + len(w.news) + w.coming; needed < w.room/4 {
-		w.call.release((w.room - needed) * watchedBytes)
-		w.ids, w.news, w.room = shrunk(w.ids), append([]outcome(nil), w.news...), needed
-	}
-	if len(h.watching) < h.peak/4 {
-		h.watching, h.peak = shrunk(h.watching), len(h.watching)
-	}
-}
-
-// watch adds ids. They are in the hub before the store is searched, so no block falls in between.
-func (h *hub) watch(ctx context.Context, w *watcher, accepted, named []chain.TxID) error {
-	ids := slices.Concat(accepted, named)
+// watch adds the ids that were accepted, and those that were named. They are in the hub before the store is searched,
+// so no block falls in between.
+func (h *hub) watch(ctx context.Context, w *watcher, admissions []engine.Admission, named []chain.TxID) error {
+	ids := make([]chain.TxID, 0, len(admissions)+len(named))
 	h.mu.Lock()
-	for i, id := range ids {
-		handedIn, watched := w.ids[id]
-		if w.ids[id] = handedIn || i < len(accepted); !watched {
-			h.watching[id] = append(h.watching[id], w)
+	for _, a := range admissions {
+		switch {
+		case a.Err != nil:
+			continue
+		case a.Pooled:
+			h.ids.add(a.ID, w, claimPooled)
+		default:
+			h.ids.add(a.ID, w, claimHandedIn)
 		}
+		ids = append(ids, a.ID)
 	}
-	h.watchers[w] = struct{}{}
-	w.coming, h.peak = 0, max(h.peak, len(h.watching))
-	if !h.running && len(h.watching) > 0 {
+	for _, id := range named {
+		h.ids.add(id, w, claimNamed)
+	}
+	w.coming = 0
+	if !h.running && h.ids.live > 0 {
 		h.running = true
 		head, _ := h.node.Head()
 		go h.run(head.Height)
 	}
 	h.mu.Unlock()
-	for _, id := range ids {
+	for _, id := range append(ids, named...) {
 		if h.node.Pending(id) {
 			continue
 		}
@@ -163,32 +161,9 @@ func (h *hub) search(id chain.TxID) bool {
 	if final {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		h.tell(found)
+		h.ids.tell(found)
 	}
 	return final
-}
-
-// tell ends the waits for an id. One that was only named may still be saved through another node,
-// so a drop does not end the wait for it.
-func (h *hub) tell(o outcome) {
-	h.forget(o.id, func(w *watcher) bool {
-		if o.status == statusDropped && !w.ids[o.id] {
-			return false
-		}
-		delete(w.ids, o.id)
-		w.news = append(w.news, o)
-		w.wake.Ring()
-		return true
-	})
-}
-
-// forget removes the watchers of an id for which ends is true.
-func (h *hub) forget(id chain.TxID, ends func(*watcher) bool) {
-	if left := slices.DeleteFunc(h.watching[id], ends); len(left) > 0 {
-		h.watching[id] = left
-	} else {
-		delete(h.watching, id)
-	}
 }
 
 // A condition is what every Progress says of the node. The zero value is well.
@@ -213,24 +188,29 @@ func (h *hub) take(w *watcher, limit int) (news []outcome, done bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	count := min(limit, len(w.news))
-	if news, w.news = w.news[:count:count], w.news[count:]; len(w.news) > 0 {
-		w.wake.Ring()
+	news, w.news = w.news[:count:count], w.news[count:]
+	for i := range news {
+		if news[i].wasPooled {
+			w.pooled--
+		}
 	}
-	h.shrink(w)
-	return news, len(w.ids)+len(w.news) == 0
+	if len(w.news) > 0 {
+		w.wake.Ring()
+	} else {
+		w.news = nil
+	}
+	w.shrink()
+	return news, w.awaited+len(w.news) == 0
 }
 
 // drop ends a watcher.
 func (h *hub) drop(w *watcher) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for id := range w.ids {
-		h.forget(id, func(other *watcher) bool { return other == w })
-	}
-	delete(h.watchers, w)
-	w.ids, w.news = nil, nil
-	h.shrink(w)
-	if len(h.watching) == 0 {
+	h.ids.drop(w)
+	w.news, w.pooled, w.coming = nil, 0, 0
+	w.shrink()
+	if h.ids.live == 0 {
 		h.emptied.Ring()
 	}
 }
@@ -267,7 +247,7 @@ func (h *hub) settle(now chain.Time, newBlock <-chan struct{}) {
 			h.search(id)
 		} else if !h.node.Pending(id) && !h.search(id) {
 			h.mu.Lock()
-			h.tell(outcome{id: id, status: statusDropped})
+			h.ids.tell(outcome{id: id, status: statusDropped})
 			h.mu.Unlock()
 		}
 		select {
@@ -286,9 +266,7 @@ func (h *hub) match(height uint64, results [][]byte) {
 	for some := range slices.Chunk(results[:len(results)-1], resultsAtOnce) {
 		h.mu.Lock()
 		for _, result := range some {
-			if id := chain.TxID(result); h.watching[id] != nil {
-				h.tell(outcome{id: id, height: height, index: index})
-			}
+			h.ids.tell(outcome{id: chain.TxID(result), height: height, index: index})
 			index++
 		}
 		h.mu.Unlock()
@@ -296,22 +274,16 @@ func (h *hub) match(height uint64, results [][]byte) {
 }
 
 // unsettled returns the ids that are outlived, or that the pool should hold.
-func (h *hub) unsettled(now chain.Time) (ids []chain.TxID) {
+func (h *hub) unsettled(now chain.Time) []chain.TxID {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for w := range h.watchers {
-		for id, handedIn := range w.ids {
-			if handedIn || id.Expiry() < now {
-				ids = append(ids, id)
-			}
-		}
-	}
-	return ids
+	h.ids.fit()
+	return h.ids.unsettled(now)
 }
 
 func (h *hub) stopIfIdle() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.running = len(h.watching) > 0
+	h.running = h.ids.live > 0
 	return !h.running
 }

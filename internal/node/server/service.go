@@ -29,6 +29,7 @@ const (
 	maxWorkers = 2
 	// maxEntering is how many transactions the node is given at once. A request counts as leastEntering at least.
 	maxEntering, leastEntering = 16 * api.MaxBatch, 16
+	answeringAtOnce            = 8
 	maxHeaderReads             = 16
 	// behindWait is how long a node that is behind a caller's min_height waits to reach it.
 	behindWait = 2 * time.Second
@@ -54,6 +55,8 @@ type service struct {
 	loader workers
 	// entry hands batches to the node.
 	entry *budget.Queue
+	// answering is held by the calls of Submit that are next to be answered.
+	answering chan struct{}
 	// portioning sizes one message of receipts at a time.
 	portioning workers
 	// headerReads bounds the files that are open for reads too short to queue for.
@@ -70,7 +73,7 @@ func newService(node Node, options Options) *service {
 	return &service{
 		node: node, options: options, watchers: newHub(node), proofs: newProver(node), attendance: attendance,
 		workers: newWorkers(maxWorkers), relayWorkers: newWorkers(maxWorkers), loader: newWorkers(1),
-		entry: budget.NewQueue(maxEntering), portioning: newWorkers(1), headerReads: make(chan struct{}, maxHeaderReads),
+		entry: budget.NewQueue(maxEntering), answering: make(chan struct{}, answeringAtOnce), portioning: newWorkers(1), headerReads: make(chan struct{}, maxHeaderReads),
 		applicationWorkers: newSharedWorkers(maxWorkers + 1), queries: queryprocess.NewPool(options.Log),
 		marshalerWorkers: newWorkers(maxWorkers), marshalers: queryprocess.NewPool(options.Log),
 	}

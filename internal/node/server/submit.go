@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -30,7 +31,7 @@ const (
 	extendEvery       = time.Second
 )
 
-var tooManyWatched = fmt.Sprintf("a call awaits at most %d transactions, and fewer while this node is short of memory; wait for some, or ask another node",
+var tooManyWatched = fmt.Sprintf("a call awaits at most %d transactions beside those that it brought, and fewer while this node is short of memory; wait for some, or ask another node",
 	maxWatchedByCall)
 
 func (s *service) Submit(ctx context.Context, request *harborv1.SubmitRequest) (*harborv1.Progress, error) {
@@ -51,21 +52,72 @@ func (s *service) Submit(ctx context.Context, request *harborv1.SubmitRequest) (
 		w = newWatcher(ctx)
 		defer s.watchers.drop(w)
 	}
-	progress, err := s.admit(ctx, w, &harborv1.WatchRequest{Transactions: transactions})
-	if err != nil || w == nil {
-		return progress, err
-	}
-	if _, err := w.call.holdAnswer(progress); err != nil {
+	c := callOf(ctx)
+	if err := c.promiseAnswer(min(len(transactions), api.MaxBatch)); err != nil {
 		return nil, err
 	}
-	_, err = s.report(ctx, progress, s.collect(ctx, w, wait))
-	return progress, err
+	progress, err := s.admit(ctx, w, &harborv1.WatchRequest{Transactions: transactions})
+	if err != nil {
+		return nil, err
+	}
+	// Beside the ids that were promised, that is only the text of refusals.
+	if _, err := c.holdAnswer(&harborv1.Progress{Refusals: progress.Refusals}); err != nil {
+		cutDetails(progress.Refusals)
+	}
+	if w == nil {
+		return progress, nil
+	}
+	news := s.collect(ctx, w, wait)
+	s.giveWay()
+	return progress, s.addReceipts(ctx, progress, news)
+}
+
+// giveWay returns once the goroutines that were ready to run have had a thread. A block wakes all calls that wait for it,
+// and without this a vote or a new transaction would stand behind the answers of thousands.
+func (s *service) giveWay() {
+	s.answering <- struct{}{}
+	runtime.Gosched()
+	<-s.answering
+}
+
+// promiseAnswer pays beforehand for an answer about so many transactions, so that no lack of memory keeps a caller from
+// hearing that they were taken.
+func (c *call) promiseAnswer(transactions int) error {
+	copies, _ := c.answerPrices()
+	if err := c.hold(transactions * acceptanceBytes * copies); err != nil {
+		return err
+	}
+	answered, isThere := c.caller.Owe()
+	if !isThere {
+		return errNoMemory()
+	}
+	c.answered = answered
+	return nil
+}
+
+func cutDetails(refusals []*harborv1.Refusal) {
+	for _, refusal := range refusals {
+		refusal.Detail = ""
+	}
+}
+
+// addReceipts leaves them out if there is no memory for them. The answer is then that of a wait which has run out.
+func (s *service) addReceipts(ctx context.Context, progress *harborv1.Progress, news []outcome) error {
+	_, err := s.report(ctx, progress, news)
+	if err == nil {
+		_, err = callOf(ctx).holdAnswer(&harborv1.Progress{Receipts: progress.Receipts})
+	}
+	if connect.CodeOf(err) == connect.CodeResourceExhausted {
+		progress.Receipts = nil
+		return nil
+	}
+	return err
 }
 
 // collect returns a watcher's outcomes once it has all, or those that it has after a wait.
 func (s *service) collect(ctx context.Context, w *watcher, wait time.Duration) (all []outcome) {
-	ctx, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
+	late := time.NewTimer(wait)
+	defer late.Stop()
 	for {
 		news, done := s.watchers.take(w, maxMessageOutcomes)
 		if all = append(all, news...); done {
@@ -73,6 +125,10 @@ func (s *service) collect(ctx context.Context, w *watcher, wait time.Duration) (
 		}
 		select {
 		case <-w.wake:
+		case <-late.C:
+			return all
+		case <-w.call.caller.Gone():
+			return all
 		case <-ctx.Done():
 			return all
 		}
@@ -227,22 +283,21 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 	case !hasRoom:
 		admissions = slices.Repeat([]engine.Admission{{Err: &engine.Refusal{Code: engine.RefusedPoolFull, Detail: tooManyWatched}}}, count)
 	case len(request.Transactions) > 0:
-		settle := callOf(ctx).settleLater()
-		err := s.entry.DoSized(ctx, callOf(ctx).caller, max(len(request.Transactions), leastEntering), func() error {
-			admissions = s.node.Submit(request.Transactions, request.Backlog, settle)
-			return nil
-		})
-		if err != nil {
+		var err error
+		if admissions, err = s.handIn(ctx, request); err != nil {
 			return nil, err
 		}
 	}
 	callOf(ctx).settleUp(count, admissions)
+	if callOf(ctx).answered != nil {
+		callOf(ctx).sitIfPooled(ctx, admissions)
+	}
 	if request.Compact {
 		callOf(ctx).compact.Store(true)
 	}
-	progress, accepted := answerOf(admissions, callOf(ctx).compact.Load())
+	progress := answerOf(admissions, callOf(ctx).compact.Load())
 	if w != nil {
-		if err := s.watchers.watch(ctx, w, accepted, named); err != nil {
+		if err := s.watchers.watch(ctx, w, admissions, named); err != nil {
 			return nil, err
 		}
 	}
@@ -250,15 +305,30 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 	return progress, err
 }
 
-func answerOf(admissions []engine.Admission, compact bool) (*harborv1.Progress, []chain.TxID) {
-	progress, accepted := &harborv1.Progress{AnswersRequest: true}, make([]chain.TxID, 0, len(admissions))
+func (s *service) handIn(ctx context.Context, request *harborv1.WatchRequest) (admissions []engine.Admission, _ error) {
+	c := callOf(ctx)
+	submit := func() error {
+		admissions = s.node.Submit(request.Transactions, request.Backlog, c.settleLater())
+		return nil
+	}
+	var err error
+	if c.hasTicket && len(request.Transactions) == 1 {
+		err = submit()
+	} else {
+		err = s.entry.DoSized(ctx, c.caller, max(len(request.Transactions), leastEntering), submit)
+	}
+	return admissions, err
+}
+
+func answerOf(admissions []engine.Admission, compact bool) *harborv1.Progress {
+	progress := &harborv1.Progress{AnswersRequest: true}
 	// An overload refuses thousands for one cause.
 	var refusals []harborv1.Refusal
 	var cause *engine.Refusal
 	var detail string
 	for index, admission := range admissions {
 		if admission.Err == nil {
-			if accepted = append(accepted, admission.ID); !compact {
+			if !compact {
 				progress.Accepted = append(progress.Accepted, admission.ID.String())
 			}
 			continue
@@ -276,5 +346,5 @@ func answerOf(admissions []engine.Admission, compact bool) (*harborv1.Progress, 
 		}
 		progress.Refusals = append(progress.Refusals, refusal)
 	}
-	return progress, accepted
+	return progress
 }

@@ -204,7 +204,9 @@ func (n *Node) Submit(raw [][]byte, _ bool, _ func(saved bool)) []engine.Admissi
 		if tx, err := chain.ParseTx(n.Genesis().Network, slices.Clone(raw[i])); err != nil {
 			admissions[i].Err = &engine.Refusal{Code: engine.RefusedMalformed, Detail: err.Error()}
 		} else {
+			wasHeld := n.pool[tx.ID] != nil
 			admissions[i] = engine.Admission{ID: tx.ID, Err: n.admit(tx)}
+			admissions[i].Pooled = !wasHeld && n.pool[tx.ID] != nil
 		}
 		n.handedIn = append(n.handedIn, admissions[i].ID)
 	}
