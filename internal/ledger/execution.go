@@ -255,6 +255,7 @@ func (x *execution) finish() (*Executed, error) {
 	head.store(x.own, parent)
 	markMilestone(x.own, parent)
 	x.saved.store(x.own, x.draft)
+	x.releaseKeys()
 
 	head.Results = x.contents.endResults(x.results.encoded[len(x.body.Txs)])
 	// The body is being hashed meanwhile.

@@ -16,7 +16,7 @@ type keyCounter struct {
 	used  *chain.BlockUse
 	// isOn says that the application is running. The ledger's own rules bound their reads themselves.
 	isOn bool
-	seen map[string]struct{}
+	seen keySet
 	// hinted counts the keys that have been fetched ahead.
 	hinted int
 }
@@ -33,19 +33,22 @@ func (x *execution) store() blockStore {
 		return x.draft
 	}
 	if x.keys.draft == nil {
-		x.keys = keyCounter{draft: x.draft, used: &x.used, seen: make(map[string]struct{}, x.lastBlock.Keys)}
+		x.keys = keyCounter{draft: x.draft, used: &x.used, seen: x.spareKeys}
+		x.spareKeys = keySet{}
 	}
 	return &x.keys
 }
 
 func (k *keyCounter) count(key []byte) {
-	if !k.isOn {
-		return
-	}
-	if _, isSeen := k.seen[string(key)]; !isSeen {
-		k.seen[string(key)] = struct{}{}
+	if k.isOn && k.seen.add(key) {
 		k.used.Keys++
 	}
+}
+
+// releaseKeys hands the counter's memory to the next block.
+func (x *execution) releaseKeys() {
+	x.keys.seen.empty()
+	x.spareKeys, x.keys.seen = x.keys.seen, keySet{}
 }
 
 func (k *keyCounter) Get(key []byte) ([]byte, bool) {
@@ -77,4 +80,5 @@ func (k *keyCounter) Prefetch(keys [][]byte) {
 	keys = keys[:min(len(keys), max(2*k.used.MostKeys()-k.hinted, 0))]
 	k.hinted += len(keys)
 	k.draft.Prefetch(keys)
+	k.seen.prefetch(keys)
 }

@@ -34,7 +34,7 @@ func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
 		for next := range slices.Chunk(txs, width) {
 			w.fetched += touch(next)
 			for _, tx := range next {
-				w.fetched += x.saved.table.prefetch(&tx.ID) + x.recent.prefetch(&tx.ID)
+				w.fetched += x.saved.table.prefetch(hashOf(&tx.ID)) + x.recent.prefetch(&tx.ID)
 			}
 			w.decoder.reset()
 			for i, tx := range next {

@@ -44,9 +44,10 @@ type Machine struct {
 	committing sync.RWMutex
 	head       *Head
 	recent     recentTxs
-	// lastBlock and ahead spare the next block allocations.
+	// These spare the next block allocations.
 	lastBlock chain.BlockUse
 	ahead     window
+	spareKeys keySet
 }
 
 // Start begins a ledger at height 0, from a tree that holds its first state.
@@ -194,7 +195,7 @@ func (m *Machine) Commit(e *Executed) {
 	defer m.committing.Unlock()
 	e.draft.Commit()
 	m.recent.commit(e.saved, e.head.Time)
-	m.head, m.lastBlock = e.head, chain.BlockUse{Txs: len(e.Body.Txs), TxBytes: e.used.TxBytes - m.head.open.used.TxBytes, Keys: e.used.Keys}
+	m.head, m.lastBlock = e.head, chain.BlockUse{Txs: len(e.Body.Txs), TxBytes: e.used.TxBytes - m.head.open.used.TxBytes}
 }
 
 // TryDelivery returns the error that a block of that time would meet in applying a delivery.

@@ -22,14 +22,14 @@ type recentTxs struct {
 	groups map[chain.Time]*idGroup
 
 	// These are kept to be used again. Only the goroutine that runs blocks touches them.
-	spareTables []idTable
+	spareTables []hashTable
 	spareBlock  *blockIDs
 	// fetched only keeps the compiler from dropping the reads that it adds up.
 	fetched uint64
 }
 
 type idGroup struct {
-	idTable
+	hashTable
 	// newest is the time of the last block that added to it.
 	newest chain.Time
 }
@@ -55,7 +55,7 @@ func (r *recentTxs) outcomeIn(group *idGroup, id *chain.TxID, since chain.Time) 
 	if group == nil {
 		return false, false
 	}
-	for place := range group.candidates(id) {
+	for place := range group.candidates(hashOf(id)) {
 		part := int((place - r.first) / savedPerPart)
 		if part >= len(r.parts) || r.parts[part].time < since {
 			continue
@@ -81,7 +81,7 @@ func (r *recentTxs) findSaved(txs []*chain.Tx, saved []bool) (sum uint64) {
 	}
 	for i, tx := range txs {
 		if groups[i] != nil {
-			slots = append(slots, groups[i].prefetch(&tx.ID))
+			slots = append(slots, groups[i].prefetch(hashOf(&tx.ID)))
 		}
 	}
 	for _, slot := range slots {
@@ -98,7 +98,7 @@ func (r *recentTxs) findSaved(txs []*chain.Tx, saved []bool) (sum uint64) {
 
 func (r *recentTxs) prefetch(id *chain.TxID) uint64 {
 	if group := r.groups[groupOf(id)]; group != nil {
-		return group.prefetch(id)
+		return group.prefetch(hashOf(id))
 	}
 	return 0
 }
@@ -132,7 +132,7 @@ func (r *recentTxs) forgetBefore(since chain.Time) {
 	maps.DeleteFunc(r.groups, func(_ chain.Time, group *idGroup) bool {
 		if group.newest < since && len(r.spareTables) < mostSpareTables {
 			group.empty()
-			r.spareTables = append(r.spareTables, group.idTable)
+			r.spareTables = append(r.spareTables, group.hashTable)
 		}
 		return group.newest < since
 	})
@@ -151,11 +151,11 @@ func (r *recentTxs) add(part savedPart) {
 			if next := groupOf(id); group == nil || next != key {
 				key, group = next, r.open(next, part.time)
 			}
-			groups[i], r.fetched = group, r.fetched+group.prefetch(id)
+			groups[i], r.fetched = group, r.fetched+group.prefetch(hashOf(id))
 		}
 		for i := range count {
 			id, _ := part.at(from + i)
-			groups[i].add(id, first+uint32(from+i))
+			groups[i].add(hashOf(id), first+uint32(from+i))
 		}
 	}
 }
@@ -169,7 +169,7 @@ func (r *recentTxs) open(key, time chain.Time) *idGroup {
 	if group == nil {
 		group = new(idGroup)
 		if r.groups[key] = group; len(r.spareTables) > 0 {
-			group.idTable = r.spareTables[0]
+			group.hashTable = r.spareTables[0]
 			r.spareTables = slices.Delete(r.spareTables, 0, 1)
 		}
 	}

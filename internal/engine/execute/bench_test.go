@@ -1,8 +1,11 @@
 package execute
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"flag"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -16,13 +19,17 @@ import (
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/crosschain/consumer"
+	"harbor/internal/engine/catchup"
 	"harbor/internal/engine/trace"
+	"harbor/internal/engine/upkeep"
 	"harbor/internal/engine/verify"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk"
+	"harbor/internal/storage/largestate"
+	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
 )
 
@@ -30,6 +37,7 @@ var (
 	accounts = flag.Int("accounts", 1_000_000, "how many accounts BenchmarkWorker has")
 	blockTxs = flag.Int("txs", 150_000, "how many payments each of its blocks has")
 	isEven   = flag.Bool("even", false, "whether it draws accounts evenly, and not by Zipf's law")
+	isCalm   = flag.Bool("calm", false, "whether a state in pages keeps the cache of a calm ledger")
 )
 
 // BenchmarkWorker times all that the worker does for a block of payments, but for the flush before the vote. With a backlog all
@@ -43,7 +51,10 @@ func BenchmarkWorker(b *testing.B) {
 			}
 			var total cost
 			for b.Loop() {
-				total.add(r.runBlock(r.parts(*blockTxs, 40), name == "streamed"))
+				c := r.runBlock(r.parts(*blockTxs, 40), name == "streamed")
+				if total.add(c); testing.Verbose() {
+					b.Logf("ran for %v, and saved for %v", c.running, c.saving)
+				}
 			}
 			txs := float64(b.N * *blockTxs)
 			b.ReportMetric(0, "ns/op")
@@ -63,6 +74,9 @@ type rig struct {
 	machine *ledger.Machine
 	random  *rand.Rand
 	account func() int
+	keeper  *upkeep.Keeper
+	chores  int
+	ended   chan func()
 }
 
 func keyOf(account int) (key chain.PublicKey) {
@@ -71,36 +85,73 @@ func keyOf(account int) (key chain.PublicKey) {
 }
 
 func newRig(t testing.TB, accounts int) *rig {
-	tree := state.New()
-	draft := tree.Draft()
-	for i := range accounts {
-		require.NoError(t, app.Fund(draft, keyOf(i).Address(), 100_000_000))
+	dir, err := disk.OpenDir(t.TempDir())
+	require.NoError(t, err)
+	snapshots, err := catchup.OpenSnapshots(dir)
+	require.NoError(t, err)
+	if snapshots.Large = largestate.In(dir, nil, nil); *isCalm {
+		snapshots.Large.Spare = nil
 	}
+	tree := firstState(t, accounts, snapshots.Large)
 	genesis := &chain.Genesis{
-		Domain: chain.Domain{Ledger: 1}, Name: "bench", Time: ledgertest.Epoch, Rules: chain.NewestRules, FirstState: draft.Root(),
+		Domain: chain.Domain{Ledger: 1}, Name: "bench", Time: ledgertest.Epoch, Rules: chain.NewestRules, FirstState: tree.Root(),
 		Settings: chain.DefaultSettings(), Terms: chain.Terms{Application: "payments", Version: 1, Fee: 1},
 		Validators: []chain.Validator{{Name: "v0", Power: 1, Key: ledgertest.SigningKey("v0").Public(), Operator: keyOf(0).Address()}},
 	}
-	draft.Commit()
 	machine, err := ledger.Start(ledger.Rules{Role: consumer.NewRole(), Application: payments.Application, Watch: new(ledger.Watch)}, genesis, tree)
-	require.NoError(t, err)
-	dir, err := disk.OpenDir(t.TempDir())
 	require.NoError(t, err)
 	blocks, err := blockstore.Open(dir, blockstore.Options{})
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, blocks.Close()); require.NoError(t, dir.Close()) })
 
 	atOnce := func(work, done func()) { work(); done() }
-	r := &rig{TB: t, machine: machine, random: rand.New(rand.NewPCG(1, 2)), Pipeline: New(Config{
+	r := &rig{TB: t, machine: machine, ended: make(chan func(), 8), random: rand.New(rand.NewPCG(1, 2)), Pipeline: New(Config{
 		Blocks: blocks, Stepping: atOnce, Background: atOnce, Uptime: func() time.Duration { return 0 },
 		Work: new(trace.Work), Fail: func(err error) { require.NoError(t, err) },
 	})}
+	r.keeper = &upkeep.Keeper{
+		Genesis: genesis, Blocks: blocks, Snapshots: snapshots, Log: slog.Default(), Fail: r.config.Fail,
+		Chore: func(work, done func()) {
+			r.chores++
+			go func() { work(); r.ended <- done }()
+		},
+	}
+	t.Cleanup(func() {
+		r.endChores(func() bool { return true })
+		tree.Close()
+		require.NoError(t, errors.Join(blocks.Close(), dir.Close()))
+	})
 	zipf := rand.NewZipf(r.random, 1.01, 10, uint64(accounts-1))
 	if r.account = func() int { return int(zipf.Uint64()) }; *isEven {
 		r.account = func() int { return r.random.IntN(accounts) }
 	}
 	r.Use(machine)
 	return r
+}
+
+// firstState lies in pages if a node's would.
+func firstState(t testing.TB, accounts int, folder largestate.Folder) *state.Tree {
+	addresses := make([]chain.Address, accounts)
+	for i := range addresses {
+		addresses[i] = keyOf(i).Address()
+	}
+	slices.SortFunc(addresses, func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
+	builder, balance := state.NewBuilder(), binary.AppendUvarint(nil, 10_000_000)
+	for _, address := range addresses {
+		require.NoError(t, builder.Add(append([]byte(app.BankNamespace+"/"), address[:]...), balance))
+	}
+	var file bytes.Buffer
+	require.NoError(t, snapshot.Write(&file, builder.Tree().Pin(), nil))
+	tree, err := folder.LoadFirst(bytes.NewReader(file.Bytes()), int64(file.Len()))
+	require.NoError(t, err)
+	return tree
+}
+
+// endChores takes the chores that have ended, and waits for more as long as it must.
+func (r *rig) endChores(mustWait func() bool) {
+	for r.chores > 0 && (len(r.ended) > 0 || mustWait()) {
+		r.chores--
+		(<-r.ended)()
+	}
 }
 
 // parts returns the next block. Nothing is signed.
@@ -152,8 +203,11 @@ func (r *rig) runBlock(parts []*verify.Part, isStreamed bool) (c cost) {
 	require.NoError(r, run.Err)
 	ran := time.Now()
 	block := run.Result.Block
-	r.Save(block, certificateOf(block.Header.Height, run.Result.Hash), nil, func(_ *ledger.Executed, err error) { require.NoError(r, err) })
+	commit := certificateOf(block.Header.Height, run.Result.Hash)
+	r.Save(block, commit, nil, func(_ *ledger.Executed, err error) { require.NoError(r, err) })
 	r.Advance(nil)
+	r.keeper.AfterBlock(r.machine, run.Result, commit)
+	r.endChores(r.keeper.HoldsBlocks)
 	return cost{ran.Sub(began), ran.Sub(last), time.Since(ran), r.processorTime() - before}
 }
 

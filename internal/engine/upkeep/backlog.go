@@ -7,11 +7,12 @@ type Backlog struct {
 	tree          *state.Tree
 	txs, horizon  uint64
 	lacksSnapshot bool
+	cache         cacheFitter
 }
 
 // Leave gives up the state without closing it. No chore may be under way.
 func (k *Keeper) Leave() Backlog {
-	left := Backlog{k.tree, k.txs, k.horizon, k.lacksSnapshot}
+	left := Backlog{k.tree, k.txs, k.horizon, k.lacksSnapshot, k.cache}
 	k.tree = nil
 	return left
 }
@@ -19,5 +20,5 @@ func (k *Keeper) Leave() Backlog {
 // Inherit takes the place of Load.
 func (k *Keeper) Inherit(left Backlog) {
 	k.tree, k.txs, k.horizon, k.lacksSnapshot = left.tree, left.txs, left.horizon, left.lacksSnapshot
-	k.Snapshots.Damage = k.tree.Damage()
+	k.cache, k.Snapshots.Damage = left.cache, k.tree.Damage()
 }

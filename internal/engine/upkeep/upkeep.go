@@ -45,6 +45,7 @@ type Keeper struct {
 	// tree is the state in use. Of its savings, the first is being written and at most two wait.
 	tree    *state.Tree
 	savings []saving
+	cache   cacheFitter
 	// offering says that a checkpoint is being made ready for peers.
 	offering bool
 	// lacksSnapshot says that the state has come from peers or a snapshot was interrupted, and none has been begun since.
@@ -168,6 +169,7 @@ func (k *Keeper) AfterBlock(machine *ledger.Machine, executed *ledger.Executed, 
 	}
 	k.txs += replayCost(uint64(header.TxCount), machine.Head().IsQuick())
 	if due := k.isDueAfter(machine.Head()); machine.State().IsOnDisk() {
+		k.cache.afterBlock(k.Snapshots.Large, machine.State(), header)
 		k.checkpointAfterBlock(machine, commit, due)
 	} else if due || k.lacksSnapshot && !k.writing {
 		k.snapshot(machine, commit)
@@ -203,7 +205,7 @@ func (k *Keeper) noteHorizon(header *chain.Header) {
 // Adopt takes a machine whose state has come from peers, in the place of the last.
 func (k *Keeper) Adopt(machine *ledger.Machine, commit *chain.Certificate) {
 	// Somebody may still be reading the old tree, so its files are left for the garbage collector to close.
-	k.tree, k.savings, k.lacksSnapshot = machine.State(), nil, true
+	k.tree, k.savings, k.lacksSnapshot, k.cache = machine.State(), nil, true, cacheFitter{}
 	if k.Snapshots.Withdraw(); k.tree.IsOnDisk() {
 		k.checkpoint(machine, commit, saving{isOffered: true})
 	} else {

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"harbor/internal/memlimit"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/pagestore"
 	"harbor/internal/storage/snapshot"
@@ -37,7 +38,9 @@ type Folder struct {
 	Free func() int64
 	// FromBytes is the size of snapshot from which a state is large.
 	FromBytes int64
-	Limits    state.Limits
+	// Limits are those of a calm ledger. Spare, if set, returns the free memory, of which a busy one may take more.
+	Limits state.Limits
+	Spare  func() uint64
 	// OfferEvery, if not 0, is the number of blocks between the checkpoints that peers may fetch.
 	OfferEvery uint64
 	// OnFailure, if set, hears of each failed read of a state in use, on the reader's goroutine.
@@ -54,6 +57,7 @@ var Usual = Folder{FromBytes: 96 << 20, Limits: state.Limits{CacheBytes: 192 << 
 func In(dir *disk.Dir, log *slog.Logger, onFailure func(error)) Folder {
 	f := Usual
 	f.FS, f.Free, f.Log, f.OnFailure = dir, dir.FreeBytes, log, onFailure
+	f.Spare = memlimit.Spare
 	return f
 }
 

@@ -20,6 +20,8 @@ type Checkpoint struct {
 	wanted  *chan *Saved
 	saved   *base
 	note    []byte
+	// deltaBytes is the limit as it was at the start.
+	deltaBytes int
 }
 
 // Checkpoint starts to save the committed state of a tree that Open returned. It belongs to the writer, and takes no
@@ -31,7 +33,7 @@ func (t *Tree) Checkpoint() (*Checkpoint, error) {
 	}
 	p.takeUpCheckpoint()
 	p.grownBytes = 0
-	return &Checkpoint{paging: p, version: t.Pin(), written: slices.Clone(p.unsaved), wanted: p.base.wanted.Swap(nil)}, nil
+	return &Checkpoint{paging: p, version: t.Pin(), written: slices.Clone(p.unsaved), wanted: p.base.wanted.Swap(nil), deltaBytes: p.limits.DeltaBytes}, nil
 }
 
 // Write saves what has changed since the last checkpoint, with the caller's note. It may run on any goroutine
@@ -61,7 +63,7 @@ func (c *Checkpoint) write(note []byte) error {
 	if err != nil {
 		return err
 	}
-	saved, err := m.commit(m.fit(root), g.hash, note, c.paging.limits.DeltaBytes)
+	saved, err := m.commit(m.fit(root), g.hash, note, c.deltaBytes)
 	if err == nil {
 		saved.generation, saved.onFailure, saved.wanted = g.number, c.from.onFailure, c.from.wanted
 		c.saved, c.note = saved, note

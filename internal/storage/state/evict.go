@@ -44,7 +44,7 @@ func (d *Draft) evict() {
 		return
 	}
 	h := &p.hand
-	s := sweep{Draft: d, hand: h, from: h.next, excessBytes: d.tree.liveBytes() - p.limits.CacheBytes}
+	s := sweep{Draft: d, hand: h, from: h.next, excessBytes: d.tree.excessBytes()}
 	if s.excessBytes <= 0 {
 		if h.wasEnough = true; h.next == nil {
 			h.lapStart, h.isPressed = d.number, false
@@ -140,6 +140,10 @@ func (s *sweep) drop(node ref) {
 	} else {
 		s.addChange(change{tag: tagOf(l.key()), newest: node, committed: node, evicted: true})
 	}
+}
+
+func (t *Tree) excessBytes() int {
+	return max(t.liveBytes()-t.paging.limits.CacheBytes, t.arena.usedUnits*leafUnit-mostCachedLeafBytes)
 }
 
 // liveBytes estimates the cache without the nodes that only wait to be freed.

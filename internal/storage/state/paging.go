@@ -19,6 +19,20 @@ type Limits struct {
 	DeltaBytes int
 }
 
+// MostCacheBytes bounds a cache. It holds a hundred million balances.
+const MostCacheBytes = 10 << 30
+
+// mostCachedLeafBytes leaves the rest of the 8 GiB that leaves can take for what is pinned or unsaved.
+const mostCachedLeafBytes = 5 << 30
+
+// CacheUse returns how much of its cache a tree that Open returned has filled, and the limit. It belongs to the writer.
+func (t *Tree) CacheUse() (usedBytes, limitBytes int) {
+	return t.liveBytes(), t.paging.limits.CacheBytes
+}
+
+// SetLimits replaces those that Open was given. It belongs to the writer.
+func (t *Tree) SetLimits(limits Limits) { t.paging.limits = limits }
+
 // bytesInCache is about how much of the cache a byte of a page of balances takes.
 const bytesInCache = 3
 
