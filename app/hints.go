@@ -89,6 +89,9 @@ func (h *Hints) collect(sender chain.Address, budget uint64, name func(*Hints)) 
 	name(h)
 }
 
+// Len is for programs that run applications. It counts the keys that Take would return.
+func (h *Hints) Len() int { return len(h.keys) }
+
 // Take returns the keys collected since the last call. They are valid until the next Collect.
 func (h *Hints) Take() [][]byte {
 	keys := h.keys

@@ -25,6 +25,7 @@ type keyCounter struct {
 type blockStore interface {
 	app.Store
 	Prefetch(keys [][]byte)
+	Warm(keys [][]byte)
 }
 
 // store returns what the block runs on. A small state pays nothing for the counting.
@@ -80,5 +81,9 @@ func (k *keyCounter) Prefetch(keys [][]byte) {
 	keys = keys[:min(len(keys), max(2*k.used.MostKeys()-k.hinted, 0))]
 	k.hinted += len(keys)
 	k.draft.Prefetch(keys)
+}
+
+func (k *keyCounter) Warm(keys [][]byte) {
+	k.draft.Warm(keys)
 	k.seen.prefetch(keys)
 }

@@ -10,44 +10,68 @@ import (
 // lookAheadTxs is enough to keep memory busy, and few enough that what they touch stays in the cache.
 const lookAheadTxs = 32
 
-// pagedLookAheadTxs is for a state on disk, where each wait costs as much as six reads do.
-const pagedLookAheadTxs = 256
+// pagedLookAheadTxs is for a state on disk. Each wait for that costs as much as six reads, and several threads share the pages.
+const pagedLookAheadTxs = 1024
 
 // A window is the memory that lookAhead uses again and again.
 type window struct {
 	decoder decoder
-	txs     [pagedLookAheadTxs]decodedTx
+	txs     []decodedTx
+	// keys are those that txs will touch, and starts says where each one's begin.
+	keys   [][]byte
+	starts []int
 	// fetched only keeps the compiler from dropping the reads that it adds up.
 	fetched uint64
 }
 
-// lookAhead yields txs in order. It decodes a few at a time, and fetches together the entries that
+// lookAhead yields txs in order. It decodes some at a time, and fetches together the entries that
 // they will touch. The steps of each are valid until the next is yielded.
 func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
 	return func(yield func(decodedTx) bool) {
-		w := &x.ahead
-		width := lookAheadTxs
+		w, width := &x.ahead, lookAheadTxs
 		if x.tree.IsOnDisk() {
 			width = pagedLookAheadTxs
 		}
-		defer clear(w.txs[:width])
+		defer func() { clear(w.txs[:cap(w.txs)]) }()
 		for next := range slices.Chunk(txs, width) {
-			w.fetched += touch(next)
-			for _, tx := range next {
-				w.fetched += x.saved.table.prefetch(hashOf(&tx.ID)) + x.recent.prefetch(&tx.ID)
+			x.prepareAll(next)
+			if x.tree.IsOnDisk() {
+				x.store().Prefetch(w.keys)
 			}
-			w.decoder.reset()
-			for i, tx := range next {
-				runFor(tx, func() { w.txs[i] = x.prepare(tx) })
-			}
-			x.store().Prefetch(x.hints.Take())
-			for _, tx := range w.txs[:len(next)] {
+			for i, tx := range w.txs {
+				if i%lookAheadTxs == 0 {
+					x.warm(i, min(i+lookAheadTxs, len(next)))
+				}
 				if !yield(tx) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// prepareAll fills the window.
+func (x *execution) prepareAll(txs []*chain.Tx) {
+	w := &x.ahead
+	w.decoder.reset()
+	w.txs, w.starts = w.txs[:0], append(w.starts[:0], 0)
+	for few := range slices.Chunk(txs, lookAheadTxs) {
+		w.fetched += touch(few)
+		for _, tx := range few {
+			runFor(tx, func() { w.txs = append(w.txs, x.prepare(tx)) })
+			w.starts = append(w.starts, x.hints.Len())
+		}
+	}
+	w.keys = x.hints.Take()
+}
+
+// warm brings into the processor's cache what some of the window's transactions will look up.
+func (x *execution) warm(first, end int) {
+	w := &x.ahead
+	for _, tx := range w.txs[first:end] {
+		w.fetched += x.saved.table.prefetch(hashOf(&tx.ID)) + x.recent.prefetch(&tx.ID)
+	}
+	x.store().Warm(w.keys[w.starts[first]:w.starts[end]])
 }
 
 // touch reads a word of each piece of some transactions that running them will need. Another core has parsed them, and

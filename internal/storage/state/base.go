@@ -2,9 +2,7 @@ package state
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -137,16 +135,4 @@ func (b *base) order(r run, leastBytes int) {
 		}
 	}
 	order.Send()
-}
-
-// sideBySide does a job for each of some pages, and returns the error of the first that failed.
-func sideBySide(jobs, pagesPerThread int, do func(job int) error) error {
-	var taken atomic.Int64
-	errs := make([]error, jobs)
-	onThreads(min(jobs/pagesPerThread, runtime.GOMAXPROCS(0)), func(int) {
-		for job := int(taken.Add(1)) - 1; job < jobs; job = int(taken.Add(1)) - 1 {
-			errs[job] = do(job)
-		}
-	})
-	return cmp.Or(errs...)
 }

@@ -12,42 +12,88 @@ type load struct {
 	// keys are those that are wanted. Without any, all the entries of the stub's page are.
 	keys  [][]byte
 	found run
+	err   error
 }
 
-// loadsAtOnce bounds the memory of loads that are under way.
-const loadsAtOnce = 512
+const (
+	// loadsAtOnce bounds the memory of loads that are under way.
+	loadsAtOnce = 2048
+	// A block wakes a thread only for so many, since that costs processor time.
+	walksPerThread, loadsPerThread = 256, 64
+)
 
 // fetch makes sure that no stub hides any of some keys. It goes down one level of pages at a time, so that the
 // disk always has many to fetch at once.
 func (d *Draft) fetch(keys [][]byte) {
-	slices.SortFunc(keys, bytes.Compare)
+	isKnown := func(key []byte) bool { return !d.locate(key).mayBeOnDisk }
 	for group := range slices.Chunk(keys, loadsAtOnce) {
-		for loads := d.loadsFor(group); len(loads) > 0; loads = d.loadsFor(group) {
+		for wanted := slices.DeleteFunc(slices.Clone(group), isKnown); len(wanted) > 0; wanted = slices.DeleteFunc(wanted, isKnown) {
+			loads := d.loadsFor(wanted)
 			d.load(loads...)
+			wanted = nil
+			for _, l := range loads {
+				wanted = append(wanted, l.keys...)
+			}
 		}
 	}
 }
 
-// loadsFor lists the stubs that hide some keys, which are in order.
+// loadsFor lists the stubs that hide some keys.
 func (d *Draft) loadsFor(keys [][]byte) (loads []load) {
-	for batch := range slices.Chunk(keys, batchWidth) {
-		d.view.prefetchPaths(batch, d.view.prefetchLeaves)
-		for _, key := range batch {
-			node := d.view.descend(key)
-			if node == none || !d.view.leaf(node).hides(key) {
-				continue
-			}
-			if len(loads) == 0 || loads[len(loads)-1].stub != node {
-				loads = append(loads, load{stub: node})
-			}
-			last := &loads[len(loads)-1]
-			last.keys = append(last.keys, key)
+	if d.view.root == none {
+		return nil
+	}
+	// An end has a key's stub in its upper half, or none, and the key's number in the lower.
+	ends := make([]uint64, len(keys))
+	inShares(len(keys), walksPerThread, func(first, end int) {
+		for ; first < end; first += batchWidth {
+			batch := keys[first:min(first+batchWidth, end)]
+			d.view.walkAll(batch, func(leaves []ref) {
+				d.view.prefetchLeaves(leaves)
+				for i, node := range leaves {
+					if d.view.leaf(node).hides(batch[i]) {
+						ends[first+i] = uint64(node)<<32 | uint64(first+i)
+					}
+				}
+			})
 		}
+	})
+	ends = slices.DeleteFunc(ends, func(end uint64) bool { return end == 0 })
+	slices.Sort(ends)
+	hidden, loads := make([][]byte, len(ends)), make([]load, 0, len(ends))
+	for i, end := range ends {
+		if stub := ref(end >> 32); len(loads) == 0 || loads[len(loads)-1].stub != stub {
+			loads = append(loads, load{stub: stub, keys: hidden[i:i]})
+		}
+		last := &loads[len(loads)-1]
+		last.keys = append(last.keys, keys[uint32(end)])
 	}
 	return loads
 }
 
 func (d *Draft) load(loads ...load) {
+	inShares(len(loads), loadsPerThread, func(first, end int) { d.read(loads[first:end]) })
+	for _, l := range loads {
+		d.must(l.err)
+	}
+	var keys [batchWidth][]byte
+	for batch := range slices.Chunk(loads, batchWidth) {
+		for i, l := range batch {
+			keys[i] = d.view.leaf(l.stub).key()
+		}
+		d.view.prefetchPaths(keys[:len(batch)], func([]ref) {})
+		for i, l := range batch {
+			d.trace(keys[i])
+			planted := d.tree.arena.plant(l.found)
+			*d.slotAt(len(d.path), keys[i]) = planted
+			d.adopt(planted)
+			d.replaced.leaves = append(d.replaced.leaves, l.stub)
+		}
+	}
+}
+
+// read finds what some loads' stubs stand for. It changes nothing else, so several threads may be at it.
+func (d *Draft) read(loads []load) {
 	base := d.tree.paging.base
 	if len(loads) > 1 {
 		order := base.edition.Order()
@@ -56,20 +102,14 @@ func (d *Draft) load(loads ...load) {
 		}
 		order.Send()
 	}
-	// A block wakes a thread only for much hashing, since that costs processor time.
-	const pagesPerThread = 64
-	d.must(sideBySide(len(loads), pagesPerThread, func(i int) (err error) {
-		const usualBytes = 512
-		loads[i].found, err = base.appendOpened(make(run, 0, usualBytes), d.view.leaf(loads[i].stub), loads[i].keys)
-		return err
-	}))
-	for _, l := range loads {
-		key := d.view.leaf(l.stub).key()
-		d.trace(key)
-		planted := d.tree.arena.plant(l.found)
-		*d.slotAt(len(d.path), key) = planted
-		d.adopt(planted)
-		d.replaced.leaves = append(d.replaced.leaves, l.stub)
+	const usualBytes = 256
+	room := make(run, 0, usualBytes*len(loads))
+	for i := range loads {
+		l := &loads[i]
+		if l.found, l.err = base.appendOpened(room, d.view.leaf(l.stub), l.keys); l.err != nil {
+			return
+		}
+		room = l.found[len(l.found):]
 	}
 }
 

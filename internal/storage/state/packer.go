@@ -105,11 +105,13 @@ func (p *packer) hashPages() {
 		return
 	}
 	const pagesPerThread = 16
-	_ = sideBySide(len(p.unhashed), pagesPerThread, func(i int) error { // No job fails.
-		page, s := &p.unhashed[i], newScratch()
+	inShares(len(p.unhashed), pagesPerThread, func(first, end int) {
+		s := newScratch()
 		defer s.release()
-		page.hash = s.hold(p.copies[page.start:page.end])
-		return nil
+		for i := first; i < end; i++ {
+			page := &p.unhashed[i]
+			page.hash = s.hold(p.copies[page.start:page.end])
+		}
 	})
 	for l := range p.loose.leaves {
 		if l.isSubtree() && *l.digest() == *ticket(l.digest()[0]) {

@@ -23,12 +23,17 @@ func count(condition bool) int {
 // Prefetch brings the entries of some keys into the processor's cache, and reads those that are only
 // on disk side by side. It changes no result.
 func (d *Draft) Prefetch(keys [][]byte) {
+	d.Warm(keys)
+	if d.tree.paging != nil && !d.isSealed {
+		d.fetch(keys)
+	}
+}
+
+// Warm is Prefetch without the disk.
+func (d *Draft) Warm(keys [][]byte) {
 	d.open()
 	for batch := range slices.Chunk(keys, batchWidth) {
 		d.prefetchEntries(batch)
-	}
-	if d.tree.paging != nil && !d.isSealed {
-		d.fetch(slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return !d.locate(key).mayBeOnDisk }))
 	}
 }
 
@@ -103,9 +108,13 @@ func (p *pages) prefetchLeafStarts(leaves []ref) {
 
 // prefetchPaths walks towards at most batchWidth keys, one step of each in turn.
 func (v *view) prefetchPaths(keys [][]byte, atEnds func(leaves []ref)) {
-	if len(keys) < 2 || !v.root.isBranch() {
-		return
+	if len(keys) > 1 && v.root.isBranch() {
+		v.walkAll(keys, atEnds)
 	}
+}
+
+// walkAll shows atEnds the leaf that each key leads to. The trie must not be empty.
+func (v *view) walkAll(keys [][]byte, atEnds func(leaves []ref)) {
 	var nodes [batchWidth]ref
 	for i := range keys {
 		nodes[i] = v.root

@@ -85,6 +85,16 @@ func (r *rehasher) visitSubtrees(a *arena, roots []visit, threads int) {
 	}
 }
 
+// inShares divides some jobs evenly among as many threads as they are worth.
+func inShares(jobs, leastPerThread int, do func(first, end int)) {
+	if jobs < 2*leastPerThread {
+		do(0, jobs)
+		return
+	}
+	threads := min(jobs/leastPerThread, runtime.GOMAXPROCS(0))
+	onThreads(threads, func(number int) { do(number*jobs/threads, (number+1)*jobs/threads) })
+}
+
 // onThreads runs work on so many goroutines, of which the caller's is the first, and waits for all.
 func onThreads(threads int, work func(number int)) {
 	var others sync.WaitGroup
