@@ -30,7 +30,7 @@ const savedPerPart = 4096
 const _ = uint8(2*chain.MaxBlockTxs/savedPerPart - 1)
 
 // savedPrefix begins the keys of savedByTime in the state.
-const savedPrefix = namespace + "saved/"
+const savedPrefix = state.RecentIDsPrefix
 
 // A savedPart is a value of savedByTime, in the very bytes that the state holds.
 type savedPart struct {

@@ -259,7 +259,7 @@ func (s *Sync) useManifest(manifest []byte) error {
 	// Nothing rests on the file.
 	_ = s.download.close()
 	s.download = &download{height: r.height, manifest: manifest, chunks: chunks, fs: s.config.Disk, log: s.config.Log}
-	if s.config.Snapshots.Large.Takes(chunks.RoughBytes()) {
+	if s.config.Snapshots.Large.Takes(chunks.LastingBytes()) {
 		return s.openLarge(s.download)
 	}
 	s.download.open()

@@ -61,7 +61,7 @@ func (k *Keeper) checkpointAfterBlock(machine *ledger.Machine, commit *chain.Cer
 	s := saving{holdsBlocks: tree.IsOverdue()}
 	s.isOffered = len(k.savings) < 2 && !head.IsQuick() && isOfferDue(head.Turn(), k.Genesis.Slot, head.Room.Size, period)
 	// Until the first checkpoint, a restart would load the first state all over again.
-	if s.isOffered || s.holdsBlocks || len(k.savings) == 0 && (isDue || head.Height == 1 || tree.NeedsCheckpoint()) {
+	if s.isOffered || s.holdsBlocks || len(k.savings) == 0 && (isDue || k.txs >= txsAtCheckpoint || head.Height == 1 || tree.NeedsCheckpoint()) {
 		k.checkpoint(machine, commit, s)
 	}
 }

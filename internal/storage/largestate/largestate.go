@@ -61,7 +61,7 @@ func In(dir *disk.Dir, log *slog.Logger, onFailure func(error)) Folder {
 	return f
 }
 
-// Takes reports whether a state belongs on disk, by the size of its snapshot.
+// Takes reports whether a state belongs on disk, by its snapshot's LastingBytes.
 func (f Folder) Takes(snapshotBytes int64) bool { return f.FS != nil && snapshotBytes >= f.FromBytes }
 
 // HasRoom reports false only if so many more bytes are known not to fit.
@@ -86,7 +86,7 @@ func (f Folder) LoadFirst(source io.ReaderAt, size int64) (*state.Tree, error) {
 }
 
 func (f Folder) load(file *snapshot.File, note []byte) (*state.Tree, error) {
-	if !f.Takes(file.RoughBytes()) {
+	if !f.Takes(file.LastingBytes()) {
 		return file.Load()
 	}
 	pages := f.Begin(note)

@@ -115,6 +115,9 @@ func (f *File) Chunks() int { return f.manifest.chunks() }
 // RoughBytes returns about the size of all chunks, as a Restore of them would.
 func (f *File) RoughBytes() int64 { return f.manifest.roughBytes() }
 
+// LastingBytes is RoughBytes without recent transactions' ids, which a node holds in memory wherever its state lies.
+func (f *File) LastingBytes() int64 { return f.manifest.lastingBytes() }
+
 // Chunk returns what Restore.Add takes.
 func (f *File) Chunk(index int) ([]byte, error) {
 	if err := f.manifest.checkIndex(index); err != nil {

@@ -99,6 +99,17 @@ func (m *manifest) chunks() int { return len(m.Cuts) + 1 }
 
 func (m *manifest) roughBytes() int64 { return int64(m.chunks()) * chunkBytes }
 
+// lastingBytes leaves out the chunks that begin with recent transactions' ids.
+func (m *manifest) lastingBytes() int64 {
+	size := m.roughBytes()
+	for _, cut := range m.Cuts {
+		if bytes.HasPrefix(cut, []byte(state.RecentIDsPrefix)) {
+			size -= chunkBytes
+		}
+	}
+	return size
+}
+
 func (m *manifest) checkIndex(chunk int) error {
 	if chunk < 0 || chunk >= m.chunks() {
 		return fmt.Errorf("the snapshot has %d chunks, and none numbered %d", m.chunks(), chunk)

@@ -41,6 +41,9 @@ func (r *Restore) Into(sink Sink) { r.sink = sink }
 // RoughBytes returns about the size of all chunks.
 func (r *Restore) RoughBytes() int64 { return r.manifest.roughBytes() }
 
+// LastingBytes is as File's.
+func (r *Restore) LastingBytes() int64 { return r.manifest.lastingBytes() }
+
 // Chunks returns the number of chunks in all.
 func (r *Restore) Chunks() int { return r.manifest.chunks() }
 

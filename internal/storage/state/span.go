@@ -8,6 +8,9 @@ import (
 	"harbor/chain"
 )
 
+// RecentIDsPrefix begins the keys under which a ledger keeps its recent transactions' ids. Under load they are most of a state's bytes.
+const RecentIDsPrefix = "l/saved/"
+
 // A Span is the entries from the key First up to, but not including, the key Next. A state's first
 // span starts at the empty key, whether or not that has an entry, and its last has an empty Next.
 type Span struct{ First, Next []byte }
