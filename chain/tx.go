@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -10,6 +9,7 @@ import (
 	"sync"
 
 	"harbor/codec"
+	"harbor/internal/shorthash"
 )
 
 // The limits of a transaction.
@@ -290,7 +290,7 @@ func newTxID(expiry Time, digest Hash) (id TxID) {
 }
 
 func txDigest(network Hash, body []byte) Hash {
-	return sha256.Sum256(append(txPrefix(network), body...))
+	return shorthash.Sum(append(txPrefix(network), body...))
 }
 
 func txPrefix(network Hash) []byte { return append(labelled("tx"), network[:]...) }

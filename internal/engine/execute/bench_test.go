@@ -67,6 +67,31 @@ func BenchmarkWorker(b *testing.B) {
 	}
 }
 
+// BenchmarkFinalBlocks times blocks that the worker first sees whole, as from a peer, and reading them from the log.
+func BenchmarkFinalBlocks(b *testing.B) {
+	maker, r := newRig(b, *accounts), newRig(b, *accounts)
+	var saving, reading time.Duration
+	for b.Loop() {
+		maker.runBlock(maker.parts(*blockTxs, 40), false)
+		record, err := maker.config.Blocks.Record(maker.machine.Head().Height)
+		require.NoError(b, err)
+		began := time.Now()
+		r.save(&chain.Block{Header: record.Header, Body: record.Body})
+		saving += time.Since(began)
+	}
+	// The log keeps the last few as they came.
+	uncached := max(b.N-4, 1)
+	for height := range uncached {
+		began := time.Now()
+		_, err := r.config.Blocks.Record(uint64(height + 1))
+		require.NoError(b, err)
+		reading += time.Since(began)
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(saving.Seconds()*1e6/float64(b.N**blockTxs), "save-µs/tx")
+	b.ReportMetric(reading.Seconds()*1e6/float64(uncached**blockTxs), "read-µs/tx")
+}
+
 // A rig is a pipeline on a ledger of payments with a fee, whose jobs run at once.
 type rig struct {
 	testing.TB
@@ -202,13 +227,18 @@ func (r *rig) runBlock(parts []*verify.Part, isStreamed bool) (c cost) {
 	}
 	require.NoError(r, run.Err)
 	ran := time.Now()
-	block := run.Result.Block
-	commit := certificateOf(block.Header.Height, run.Result.Hash)
-	r.Save(block, commit, nil, func(_ *ledger.Executed, err error) { require.NoError(r, err) })
-	r.Advance(nil)
-	r.keeper.AfterBlock(r.machine, run.Result, commit)
-	r.endChores(r.keeper.HoldsBlocks)
+	r.save(run.Result.Block)
 	return cost{ran.Sub(began), ran.Sub(last), time.Since(ran), r.processorTime() - before}
+}
+
+func (r *rig) save(block *chain.Block) {
+	commit := certificateOf(block.Header.Height, block.Header.Hash())
+	r.Save(block, commit, nil, func(executed *ledger.Executed, err error) {
+		require.NoError(r, err)
+		r.keeper.AfterBlock(r.machine, executed, commit)
+	})
+	r.Advance(nil)
+	r.endChores(r.keeper.HoldsBlocks)
 }
 
 func (r *rig) drain(run *Run) {

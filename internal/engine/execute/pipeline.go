@@ -195,6 +195,7 @@ func (p *Pipeline) Save(block *chain.Block, commit *chain.Certificate, sequel []
 	var executed *ledger.Executed
 	var err error
 	w := p.worker
+	p.readAhead(&block.Header)
 	p.save = &task{func() { executed, err = w.save(block, commit, sequel) }, func() {
 		if err == nil && w.blocks.EndsSegment(block.Header.Height) {
 			var untidy error
@@ -213,7 +214,7 @@ func (w *worker) save(block *chain.Block, commit *chain.Certificate, sequel []*b
 		w.discard()
 		w.work.TxsParsed.Add(uint64(header.TxCount))
 		w.work.TxsRun.Add(uint64(header.TxCount))
-		if executed, err = w.machine.Execute(block); err != nil {
+		if executed, err = w.runFinal(block); err != nil {
 			return nil, fmt.Errorf("this node disagrees with certified block %d, so its program differs from the quorum's; "+
 				"install the version that they run: %w", header.Height, err)
 		}
@@ -228,6 +229,26 @@ func (w *worker) save(block *chain.Block, commit *chain.Certificate, sequel []*b
 	w.machine.Commit(executed)
 	w.executed, w.draft, w.early, w.earlyDraft = w.early, w.earlyDraft, nil, nil
 	return executed, nil
+}
+
+// runFinal packs a block as it runs, unless the log has it.
+func (w *worker) runFinal(block *chain.Block) (*ledger.Executed, error) {
+	if header := &block.Header; header.Height > w.blocks.Last() && header.TxCount > stepTxs {
+		draft := blockstore.NewDraft(header.Domain, header.Time)
+		if executed, err := w.machine.ExecuteShowing(block, draft.Add); err == nil {
+			draft.Finish(executed.Block, executed.Body.Txs, executed.Results)
+			w.draft = draft
+			return executed, nil
+		}
+	}
+	return w.machine.Execute(block)
+}
+
+// readAhead has the log unpack the block after a large one while that is replayed. The log keeps it, and finds any damage again.
+func (p *Pipeline) readAhead(replayed *chain.Header) {
+	if blocks, next := p.config.Blocks, replayed.Height+1; replayed.TxCount > stepTxs && next <= blocks.Last() {
+		p.config.Background(func() { _, _ = blocks.Results(next) }, func() {})
+	}
 }
 
 // mostTrials bounds the deliveries that wait to be tried.

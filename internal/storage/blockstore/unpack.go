@@ -6,6 +6,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/fields"
+	"harbor/internal/storage/aside"
 )
 
 // An unpacker reads what a packer wrote, field for field.
@@ -15,7 +16,6 @@ type unpacker struct {
 	addresses []chain.Address
 	words     [][]byte
 
-	network chain.Hash
 	opening []byte
 	expiry  chain.Time
 	sender  chain.Address
@@ -34,11 +34,13 @@ type contents struct {
 func unpack(header *chain.Header, named *accounts, packed []byte, pieces ...[]byte) (contents, error) {
 	u := unpacker{
 		in: fields.Cursor{Data: packed}, accounts: named, addresses: make([]chain.Address, len(named.Senders)),
-		network: header.Network, opening: txOpening(header.Ledger), expiry: header.Time,
+		opening: txOpening(header.Ledger), expiry: header.Time,
 	}
-	for i, key := range named.Senders {
-		u.addresses[i] = key.Address()
-	}
+	aside.InShares(len(named.Senders), hashesPerThread, func(first, end int) {
+		for i := first; i < end; i++ {
+			u.addresses[i] = named.Senders[i].Address()
+		}
+	})
 	bodyBytes, resultBytes, front := u.in.Below(chain.MaxBodyBytes+1), u.in.Below(maxFrameBytes), u.in.Bytes()
 	if header.TxCount > chain.MaxBlockTxs || len(named.Senders) == 0 || u.in.Failed() {
 		return contents{}, errDamaged
@@ -48,19 +50,36 @@ func unpack(header *chain.Header, named *accounts, packed []byte, pieces ...[]by
 	}
 	body, results := append(make([]byte, 0, bodyBytes), front...), make([][]byte, header.TxCount+1)
 	u.results = make([]byte, 0, resultBytes)
-	for i := range header.TxCount {
+	txs := make([]unnamedTx, header.TxCount)
+	for i := range txs {
 		results[i] = u.nextTx()
 		body = fields.AppendBytes(body, u.tx)
+		txs[i] = unnamedTx{fields.Span{Start: len(body) - len(u.tx), End: len(body)}, u.expiry}
 	}
 	u.sender = chain.Address{}
 	results[header.TxCount] = u.nextResult()
 	if !u.in.Done() || len(body) != bodyBytes || len(u.results) != resultBytes {
 		return contents{}, errDamaged
 	}
+	aside.InShares(len(txs), hashesPerThread, func(first, end int) {
+		for i := first; i < end; i++ {
+			id := chain.TxIDOf(header.Network, chain.TxBodyOf(txs[i].In(body)), txs[i].expiry)
+			copy(results[i], id[:])
+		}
+	})
 	return contents{body, results}, nil
 }
 
-// nextTx leaves a transaction in tx, and returns its result.
+// hashesPerThread is the fewest addresses or ids for which a thread is worth waking.
+const hashesPerThread = 2048
+
+// An unnamedTx is a transaction in a body, whose result still lacks its id.
+type unnamedTx struct {
+	fields.Span
+	expiry chain.Time
+}
+
+// nextTx leaves a transaction in tx, and returns its result without the id.
 func (u *unpacker) nextTx() (result []byte) {
 	in := &u.in
 	signer := u.nextSender()
@@ -82,8 +101,6 @@ func (u *unpacker) nextTx() (result []byte) {
 	}
 	tx = append(tx, in.Take(rest)...)
 	u.tx = tx
-	id := chain.TxIDOf(u.network, chain.TxBodyOf(u.tx), u.expiry)
-	copy(result, id[:])
 	return result
 }
 

@@ -3,6 +3,8 @@ package state
 import (
 	"bytes"
 	"slices"
+
+	"harbor/internal/storage/aside"
 )
 
 // A load brings what a stub stands for into a draft. To the draft that is one more change, which happens
@@ -45,7 +47,7 @@ func (d *Draft) loadsFor(keys [][]byte) (loads []load) {
 	}
 	// An end has a key's stub in its upper half, or none, and the key's number in the lower.
 	ends := make([]uint64, len(keys))
-	inShares(len(keys), walksPerThread, func(first, end int) {
+	aside.InShares(len(keys), walksPerThread, func(first, end int) {
 		for ; first < end; first += batchWidth {
 			batch := keys[first:min(first+batchWidth, end)]
 			d.view.walkAll(batch, func(leaves []ref) {
@@ -72,7 +74,7 @@ func (d *Draft) loadsFor(keys [][]byte) (loads []load) {
 }
 
 func (d *Draft) load(loads ...load) {
-	inShares(len(loads), loadsPerThread, func(first, end int) { d.read(loads[first:end]) })
+	aside.InShares(len(loads), loadsPerThread, func(first, end int) { d.read(loads[first:end]) })
 	for _, l := range loads {
 		d.must(l.err)
 	}

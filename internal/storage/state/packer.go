@@ -7,6 +7,7 @@ import (
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/shorthash"
+	"harbor/internal/storage/aside"
 	"harbor/internal/storage/pagestore"
 )
 
@@ -105,7 +106,7 @@ func (p *packer) hashPages() {
 		return
 	}
 	const pagesPerThread = 16
-	inShares(len(p.unhashed), pagesPerThread, func(first, end int) {
+	aside.InShares(len(p.unhashed), pagesPerThread, func(first, end int) {
 		s := newScratch()
 		defer s.release()
 		for i := first; i < end; i++ {

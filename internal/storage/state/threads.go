@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"harbor/internal/storage/aside"
 )
 
 const (
@@ -70,7 +72,7 @@ func (r *rehasher) visitSubtrees(a *arena, roots []visit, threads int) {
 		t.arena.pages, t.arena.now, t.arena.lender = a.pages, a.now, shared
 	}
 	var taken atomic.Int64
-	onThreads(threads, func(number int) {
+	aside.OnThreads(threads, func(number int) {
 		t := r.threads[number]
 		for to := int(taken.Add(visitsPerJob)); to-visitsPerJob < len(roots); to = int(taken.Add(visitsPerJob)) {
 			t.visits = append(t.visits[:0], roots[to-visitsPerJob:min(to, len(roots))]...)
@@ -83,24 +85,4 @@ func (r *rehasher) visitSubtrees(a *arena, roots []visit, threads int) {
 		// A list of pages that stayed would keep large values alive.
 		t.arena = arena{freeBranches: t.arena.freeBranches[:0]}
 	}
-}
-
-// inShares divides some jobs evenly among as many threads as they are worth.
-func inShares(jobs, leastPerThread int, do func(first, end int)) {
-	if jobs < 2*leastPerThread {
-		do(0, jobs)
-		return
-	}
-	threads := min(jobs/leastPerThread, runtime.GOMAXPROCS(0))
-	onThreads(threads, func(number int) { do(number*jobs/threads, (number+1)*jobs/threads) })
-}
-
-// onThreads runs work on so many goroutines, of which the caller's is the first, and waits for all.
-func onThreads(threads int, work func(number int)) {
-	var others sync.WaitGroup
-	for number := 1; number < threads; number++ {
-		others.Go(func() { work(number) })
-	}
-	work(0)
-	others.Wait()
 }
