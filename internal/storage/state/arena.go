@@ -178,7 +178,7 @@ type arena struct {
 	now stamp
 	// edge is room for plant.
 	edge []unfinished
-	// lender is set in the arena of a hasherThread.
+	// lender is set while the arena places nodes in the pages of another.
 	lender *lender
 }
 
@@ -214,7 +214,7 @@ func (a *arena) newBranch(at position, left, right ref) ref {
 
 func (a *arena) placeBranch() ref {
 	if len(a.freeBranches) == 0 && a.lender != nil {
-		a.lender.refill(a)
+		a.lender.lendBranches(a)
 	}
 	if node, reused := pop(&a.freeBranches); reused {
 		return node
@@ -237,6 +237,9 @@ func (a *arena) newLeaf(key, value []byte) ref {
 }
 
 func (a *arena) newLargeLeaf(key []byte, value blob) ref {
+	if a.lender != nil {
+		return a.lender.newLargeLeaf(a, key, value)
+	}
 	number, reused := pop(&a.freeBlobs)
 	if !reused {
 		number = uint32(len(a.blobs))
@@ -264,6 +267,9 @@ func (a *arena) copyLeaf(l leaf) ref {
 }
 
 func (a *arena) placeUnits(units ref) ref {
+	if len(a.freeLeaves[units]) == 0 && a.lender != nil {
+		a.lender.lendLeaves(a, units)
+	}
 	a.usedUnits += int(units)
 	node, reused := pop(&a.freeLeaves[units])
 	if !reused {

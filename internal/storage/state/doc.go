@@ -21,6 +21,7 @@
 //
 //	stub.go        a leaf can stand for a subtree that is only on disk
 //	load.go        a draft replaces a stub with the path to a key
+//	subtrees.go    several threads do that for many keys
 //	evict.go       a draft replaces what has long been unused with stubs
 //	reader.go      everybody else looks through stubs, and changes nothing
 //	base.go        what a stub stands for is found, and checked against its hash

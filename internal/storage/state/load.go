@@ -21,46 +21,49 @@ const (
 	// loadsAtOnce bounds the memory of loads that are under way.
 	loadsAtOnce = 2048
 	// A block wakes a thread only for so many, since that costs processor time.
-	walksPerThread, loadsPerThread = 256, 64
+	loadsPerThread = 64
 )
 
-// fetch makes sure that no stub hides any of some keys. It goes down one level of pages at a time, so that the
-// disk always has many to fetch at once.
+// fetch makes sure that no stub hides any of some keys.
 func (d *Draft) fetch(keys [][]byte) {
-	isKnown := func(key []byte) bool { return !d.locate(key).mayBeOnDisk }
 	for group := range slices.Chunk(keys, loadsAtOnce) {
-		for wanted := slices.DeleteFunc(slices.Clone(group), isKnown); len(wanted) > 0; wanted = slices.DeleteFunc(wanted, isKnown) {
-			loads := d.loadsFor(wanted)
-			d.load(loads...)
-			wanted = nil
-			for _, l := range loads {
-				wanted = append(wanted, l.keys...)
-			}
+		if wanted := slices.DeleteFunc(slices.Clone(group), d.isInMemory); len(wanted) > 2*keysPerSubtree {
+			d.fetchBySubtree(wanted)
+		} else {
+			d.fetchByLevel(wanted)
+		}
+	}
+}
+
+func (d *Draft) isInMemory(key []byte) bool { return !d.locate(key).mayBeOnDisk }
+
+// fetchByLevel goes down one level of pages at a time, so that the disk always has many to fetch at once. It overwrites keys.
+func (d *Draft) fetchByLevel(keys [][]byte) {
+	for len(keys) > 0 && d.view.root != none {
+		loads := d.loadsFor(keys)
+		d.load(loads...)
+		keys = keys[:0]
+		for _, l := range loads {
+			keys = append(keys, slices.DeleteFunc(l.keys, d.isInMemory)...)
 		}
 	}
 }
 
 // loadsFor lists the stubs that hide some keys.
 func (d *Draft) loadsFor(keys [][]byte) (loads []load) {
-	if d.view.root == none {
-		return nil
-	}
-	// An end has a key's stub in its upper half, or none, and the key's number in the lower.
-	ends := make([]uint64, len(keys))
-	aside.InShares(len(keys), walksPerThread, func(first, end int) {
-		for ; first < end; first += batchWidth {
-			batch := keys[first:min(first+batchWidth, end)]
-			d.view.walkAll(batch, func(leaves []ref) {
-				d.view.prefetchLeaves(leaves)
-				for i, node := range leaves {
-					if d.view.leaf(node).hides(batch[i]) {
-						ends[first+i] = uint64(node)<<32 | uint64(first+i)
-					}
+	// An end has a key's stub in its upper half, and the key's number in the lower.
+	ends := make([]uint64, 0, len(keys))
+	for first := 0; first < len(keys); first += batchWidth {
+		batch := keys[first:min(first+batchWidth, len(keys))]
+		d.view.walkAll(batch, func(leaves []ref) {
+			d.view.prefetchLeafStarts(leaves)
+			for i, node := range leaves {
+				if d.view.leaf(node).hides(batch[i]) {
+					ends = append(ends, uint64(node)<<32|uint64(first+i))
 				}
-			})
-		}
-	})
-	ends = slices.DeleteFunc(ends, func(end uint64) bool { return end == 0 })
+			}
+		})
+	}
 	slices.Sort(ends)
 	hidden, loads := make([][]byte, len(ends)), make([]load, 0, len(ends))
 	for i, end := range ends {
@@ -78,19 +81,13 @@ func (d *Draft) load(loads ...load) {
 	for _, l := range loads {
 		d.must(l.err)
 	}
-	var keys [batchWidth][]byte
-	for batch := range slices.Chunk(loads, batchWidth) {
-		for i, l := range batch {
-			keys[i] = d.view.leaf(l.stub).key()
-		}
-		d.view.prefetchPaths(keys[:len(batch)], func([]ref) {})
-		for i, l := range batch {
-			d.trace(keys[i])
-			planted := d.tree.arena.plant(l.found)
-			*d.slotAt(len(d.path), keys[i]) = planted
-			d.adopt(planted)
-			d.replaced.leaves = append(d.replaced.leaves, l.stub)
-		}
+	for _, l := range loads {
+		key := d.view.leaf(l.stub).key()
+		d.trace(key)
+		planted := d.tree.arena.plant(l.found)
+		*d.slotAt(len(d.path), key) = planted
+		d.adopt(planted)
+		d.replaced.leaves = append(d.replaced.leaves, l.stub)
 	}
 }
 

@@ -3,7 +3,6 @@ package state
 import (
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"harbor/internal/storage/aside"
@@ -27,22 +26,6 @@ func threadsFor(leaves int) int {
 type hasherThread struct {
 	rehasher
 	arena arena
-}
-
-// A lender shares out an arena's free branches.
-type lender struct {
-	mutex sync.Mutex
-	from  *arena
-}
-
-// refill also renews the borrower's list of pages, which may have grown.
-func (l *lender) refill(borrower *arena) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for range pageBranches {
-		borrower.freeBranches = append(borrower.freeBranches, l.from.placeBranch())
-	}
-	borrower.pages = l.from.pages
 }
 
 // visitOnThreads is visitFrom(a, 0). Subtrees share no node and no arrival, so the root is the same on any number of threads.
@@ -69,7 +52,7 @@ func (r *rehasher) visitSubtrees(a *arena, roots []visit, threads int) {
 	shared := &lender{from: a}
 	for _, t := range r.threads[:threads] {
 		t.arrivals, t.keys, t.copies, t.sources = r.arrivals, r.keys, t.copies[:0], t.sources[:0]
-		t.arena.pages, t.arena.now, t.arena.lender = a.pages, a.now, shared
+		t.arena.borrowFrom(shared)
 	}
 	var taken atomic.Int64
 	aside.OnThreads(threads, func(number int) {
@@ -81,8 +64,6 @@ func (r *rehasher) visitSubtrees(a *arena, roots []visit, threads int) {
 	})
 	for _, t := range r.threads[:threads] {
 		r.copies, r.sources = append(r.copies, t.copies...), append(r.sources, t.sources...)
-		a.freeBranches = append(a.freeBranches, t.arena.freeBranches...)
-		// A list of pages that stayed would keep large values alive.
-		t.arena = arena{freeBranches: t.arena.freeBranches[:0]}
+		t.arena.giveBack()
 	}
 }

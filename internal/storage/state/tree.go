@@ -20,6 +20,8 @@ type Tree struct {
 	unindexed *workspace
 	rehasher  rehasher
 	drafts    []*Draft
+	// loaders are the threads of fetchBySubtree.
+	loaders []*Draft
 	// past holds, oldest first, the generations whose nodes a Version may still reach.
 	past []*generation
 	// The next draft fills these again.
