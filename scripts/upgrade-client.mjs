@@ -1,4 +1,4 @@
-// The TypeScript user in upgrade.sh. It calls only what the manual of 0.4.0 shows, so it runs on either release's client.
+// The TypeScript user in upgrade.sh. It calls only what the manual of the previous release shows, so it runs on either release's client.
 //
 //   node upgrade-client.mjs CHECKOUT HOME pay LEDGER ADDRESS MEMO   pays 1 from alice, and prints the receipt
 //   node upgrade-client.mjs CHECKOUT HOME follow LEDGER ADDRESS     prints that account's events until it is killed

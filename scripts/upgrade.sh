@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Rehearses docs/upgrading.md: moves a busy network from the previous release to this one, one validator
-# at a time, with each feature in use, and checks what old and new clients saw.
+# Rehearses docs/upgrading.md: moves a busy network from the previous release to this one by a planned
+# restart, with each feature in use, and checks what old and new clients saw.
 #
 #   scripts/upgrade.sh OLD_BIN NEW_BIN
 #
@@ -125,31 +125,49 @@ leave_work_unfinished() {
   old stake undelegate --from v1 --validator v1 --amount 100
 }
 
-upgrade() {
-  step "Upgrade $1"
+pids() { old devnet nodes --json | jq -c '[.nodes[].pid]'; }
+
+install_programs() {
+  step "Install the new programs, onto which a plain restart must refuse to go"
+  local before refusal
+  before=$(pids)
   # A supervisor follows these links only when it is restarted, so the validators can share them.
   ln -sfn "${bin[new]}/harbor" harbor
   ln -sfn auction-new auction
-  new validator restart "$1"
-  new validator status "$1" --wait 2m
+  for release in old new; do
+    ! refusal=$($release validator restart v1 2>&1) || fail "the $release command made a plain restart"
+    [[ $refusal == *"validator restart --at"* ]] || fail "$refusal"
+  done
+  [ "$(pids)" = "$before" ] || fail "a refused restart stopped a node"
 }
 
-# The ban leaves three upgraded validators among four. So the rules change between the ban and its slash.
-move_to_new_rules() {
-  step "Ban v4, which moves the ledgers to the new rules while two transfers are in flight"
-  local newest
-  newest=$(new version --json | jq .rules)
-  expect "all(.ledgers[]; .rules < $newest)" new status
-  lab new fault relay-stop --ledger brightwater
+# The ban of v4 leaves four validators, of which v3 misses the time.
+restart_together() {
+  step "Restart all but v3 at one time, during a penalty and two transfers"
+  local at
+  at=$(($(date +%s) + 30))
+  for v in v0 v1 v2 v4; do new validator restart $v --at "$(date -u -d "@$at" +%FT%TZ)" >/dev/null; done
+  lab old fault relay-stop --ledger brightwater
   old transfer send --ledger brightwater --to-ledger provider --from alice --to traveller --amount 11
   old transfer send --ledger provider --to-ledger brightwater --from alice --to traveller --amount 13
+  await has_come $((at - 4))
   lab old fault double-sign --validator v4 --ledger quill
-  await shows ".ledgers[0].rules == $newest" new status
-  new validator show v4
-  expect '.holdings == []' new balance traveller --ledger provider
-  lab new fault relay-start --ledger brightwater
-  for v in v3 v4; do upgrade $v; done
-  await shows "all(.ledgers[] | select(.state == \"running\"); .rules == $newest)" new status
+  await has_come $((at + 1))
+  for ledger in provider quill bazaar brightwater fair usd; do await has_block_after $((at + 1)) $ledger; done
+  pause=$(($(date +%s) - at))
+  echo "Every ledger had made a block $pause s after the planned time."
+}
+
+has_come() { [ "$(date +%s)" -ge "$1" ]; }
+has_block_after() { shows ".ledgers[] | select(.name == \"$2\") | (.time | sub(\"\\\\.[0-9]*\"; \"\") | fromdate) > $1" new status; }
+
+come_late() {
+  step "Restart the signer, and then v3 once the ledgers are on the new rules"
+  kill "$signer_job" && wait "$signer_job" || true
+  run_signer new
+  await shows "all(.ledgers[] | select(.state == \"running\"); .rules == $(new version --json | jq .rules))" new status
+  new validator restart v3 --at now
+  for v in v0 v1 v2 v3; do new validator status $v --wait 2m; done
 }
 
 finish_old_work() {
@@ -180,10 +198,7 @@ add_features() {
 }
 
 use_features() {
-  step "Restart the signer on the new release, and use each feature"
-  kill "$signer_job" && wait "$signer_job" || true
-  run_signer new
-  new validator status v0 --wait 2m
+  step "Use each feature"
   new validator hold v1 # No block is now final without v0's vote.
   for ledger in provider quill bazaar brightwater; do new pay --ledger $ledger --from alice --to bob --amount 1; done
   new validator release v1
@@ -254,10 +269,11 @@ start_network
 add_features
 start_clients
 leave_work_unfinished
-for validator in v0 v1 v2; do upgrade $validator; done
-move_to_new_rules
+install_programs
+restart_together
+come_late
 finish_old_work
 use_features
 check_clients
 audit
-step "The upgrade lost nothing"
+step "The upgrade lost nothing, and paused the ledgers for at most $pause s"
