@@ -43,6 +43,8 @@ type Application struct {
 	// Interpreted is not for builders. Harbor sets it for a compiled module, and it gives the same module without
 	// the compiler. A node turns to that when it disagrees with a certified block.
 	Interpreted func() (*Application, error)
+	// NewTape is not for builders. Harbor sets it for a module.
+	NewTape func() Tape
 }
 
 // Check refuses an application that could not run.

@@ -59,6 +59,8 @@ type View struct {
 	scratch []byte
 	// uses is nil except in tests.
 	uses *CollectionUses
+	// tape is nil except in a block's transaction, where the application is a module.
+	tape Tape
 }
 
 // A meter is the work that is left. It remembers an overrun, since a handler can recover the panic.

@@ -56,6 +56,8 @@ type BlockUse struct {
 	Keys int
 	// MostWork, if set, is a lower limit on Work than the usual one.
 	MostWork uint64
+	// MostGrownWork is how far TxBytes may raise either limit, at moduleWorkPerByte.
+	MostGrownWork uint64
 }
 
 // MostModuleWork limits a turn of a ledger that runs a module, from GuardedRules on. A hostile module can make a unit of
@@ -73,8 +75,15 @@ func (u *BlockUse) HasRoom(rules uint32, txBytes int) bool {
 	if rules < AssetRules {
 		return u.Work < baseWork && u.ResultBytes < baseResultBytes
 	}
-	return u.Keys < u.MostKeys() &&
-		u.Work < u.grown(baseWork) && (u.MostWork == 0 || u.Work < u.MostWork) && uint64(u.ResultBytes) < u.grown(baseResultBytes)
+	return u.Keys < u.MostKeys() && u.hasWorkLeft() && uint64(u.ResultBytes) < u.grown(baseResultBytes)
+}
+
+// moduleWorkPerByte gives a payment about 260 units. At a second's interval it adds nothing to a turn of under 150 KB.
+const moduleWorkPerByte = 2
+
+func (u *BlockUse) hasWorkLeft() bool {
+	return u.Work < u.grown(baseWork) && (u.MostWork == 0 || u.Work < u.MostWork) ||
+		u.Work < min(moduleWorkPerByte*uint64(u.TxBytes), u.MostGrownWork)
 }
 
 func (u *BlockUse) grown(base uint64) uint64 {

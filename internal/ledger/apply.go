@@ -106,6 +106,7 @@ func (x *execution) feeAccount() chain.Address {
 
 func (x *execution) applySteps(tx decodedTx) error {
 	failure := x.runApplication(tx.Sender, app.TxWork, func(c *app.Context) error {
+		app.UseTape(c, tx.tape)
 		app.ChargeDecoding(c, tx.steps)
 		before, charges := x.run.Growth(), len(x.run.Events())
 		var ofGuards int64

@@ -14,6 +14,8 @@ type decodedTx struct {
 	err   error
 	// mandates are set as it runs.
 	mandates *mandates
+	// tape is nil unless the application is a module.
+	tape app.Tape
 }
 
 // A decoder makes steps that are valid until its next reset.

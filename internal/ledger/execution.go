@@ -68,6 +68,7 @@ type execution struct {
 	deliveryBytes int
 	arrivals      arrivals
 	used          chain.BlockUse
+	module        moduleWork
 	ownEvents     []chain.Event
 	// What grows with the block is done as each transaction comes, since all wait for finish.
 	contents contents
@@ -91,7 +92,7 @@ func (m *Machine) executionAfter(head *Head, draft *state.Draft, rules Rules, ti
 	x.run = app.NewRun(x.store()).Serve(rules.Application)
 	x.app = x.run.Context(app.Namespace, moment)
 	x.role = &Block{Context: x.run.Context(rules.Role.Namespace(), moment), Number: head.Height + 1, Previous: &head.Outcome, execution: x}
-	x.used.MostWork = x.mostWork()
+	x.limitModuleWork()
 	return x
 }
 
@@ -244,6 +245,7 @@ func (x *execution) finish() (*Executed, error) {
 	if x.isQuick {
 		head.keepTurnOpen(x.own, parent, x.used)
 	} else {
+		x.growModuleWork()
 		head.Outcome = x.rules.Role.End(x.role)
 		head.endTurn(x.own, parent, x.leader.Name, x.body.Attendance)
 	}

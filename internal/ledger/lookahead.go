@@ -22,11 +22,16 @@ type window struct {
 	starts []int
 	// fetched only keeps the compiler from dropping the reads that it adds up.
 	fetched uint64
+	// ofModule is nil until a module has run.
+	ofModule *moduleWindow
 }
 
 // lookAhead yields txs in order. It decodes some at a time, and fetches together the entries that
 // they will touch. The steps of each are valid until the next is yielded.
 func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
+	if x.rules.Application.NewTape != nil {
+		return x.guessAhead(txs)
+	}
 	return func(yield func(decodedTx) bool) {
 		w, width := &x.ahead, lookAheadTxs
 		if x.tree.IsOnDisk() {
@@ -91,18 +96,29 @@ func touch(txs []*chain.Tx) (sum uint64) {
 
 // prepare decodes a transaction, and collects what it will touch.
 func (x *execution) prepare(tx *chain.Tx) decodedTx {
+	decoded := x.decodeTx(&x.ahead.decoder, &x.watched, tx)
+	x.collectHints(decoded)
+	return decoded
+}
+
+func (x *execution) decodeTx(d *decoder, calls *watched, tx *chain.Tx) decodedTx {
 	if err := x.head.checkEnvelope(tx, x.app.Time, x.app.Time); err != nil {
 		return decodedTx{Tx: tx, err: err}
 	}
 	if !x.isCertified && x.rules.Watch.barsVote(tx) {
 		return decodedTx{Tx: tx, err: errQuarantined}
 	}
-	decoded := x.ahead.decoder.decode(x.rules.Application, x.head, tx, &x.watched)
+	return d.decode(x.rules.Application, x.head, tx, calls)
+}
+
+func (x *execution) collectHints(tx decodedTx) {
+	if tx.err != nil {
+		return
+	}
 	var kind *string
 	if len(tx.Operations) == 1 {
 		kind = &tx.Operations[0].Kind
 	}
 	x.watched.begin(partHints, kind)
-	x.hints.Collect(tx.Sender, decoded.steps)
-	return decoded
+	x.hints.Collect(tx.Sender, tx.steps)
 }

@@ -26,7 +26,15 @@ type change struct {
 type search struct{ prefix, from string }
 
 func newOverlay(below app.Reader) *overlay {
-	return &overlay{below: below, reached: map[search][]byte{}, skipsLeft: app.QueryWork - app.TxWork}
+	o := &overlay{below: below, reached: map[search][]byte{}}
+	o.clear()
+	return o
+}
+
+// clear drops all changes.
+func (o *overlay) clear() {
+	clear(o.reached)
+	o.changes, o.skipsLeft = o.changes[:0], app.QueryWork-app.TxWork
 }
 
 func (o *overlay) find(key []byte) (at int, found bool) {

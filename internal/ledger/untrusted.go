@@ -14,13 +14,6 @@ func (x *execution) distrustsApplication() bool {
 	return x.role.Rules >= chain.GuardedRules && x.rules.Application.Module != chain.Hash{}
 }
 
-func (x *execution) mostWork() uint64 {
-	if !x.distrustsApplication() {
-		return 0
-	}
-	return chain.MostModuleWork(x.head.Settings.BlockInterval)
-}
-
 // fitVital ends a module's vital growth at a quarter over the limit. Harbor's own vital operations bound themselves.
 func (x *execution) fitVital(tx *chain.Tx) error {
 	if !x.distrustsApplication() || x.isOverByAtMost(x.room.Limit()/4) {

@@ -6,11 +6,14 @@ import (
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/sandbox/abi"
+	"harbor/internal/sandbox/vm"
 )
 
 // Observed returns the module as a further application, which tells observe of each call, on the caller's goroutine.
+// A ledger makes calls on several, and some twice.
 func (m *Module) Observed(observe func(Usage)) *app.Application {
 	a, r := &app.Application{Name: m.manifest.Name, Version: m.manifest.Version, Module: m.Hash}, &runner{program: m.program, observe: observe}
+	a.NewTape = func() app.Tape { return new(vm.Tape) }
 	for index, marks := range m.manifest.Operations {
 		a.Operations = append(a.Operations, newOperation(r, uint32(index), marks))
 	}

@@ -3,7 +3,7 @@ package sandbox
 import "sync"
 
 // generationBytes holds the checks of about as many operations as fit a block.
-const generationBytes = 2 << 20
+const generationBytes = 4 << 20
 
 // recentChecks remembers the operations that have passed their check. A node checks each when it admits it, and again
 // in its block. A check sees nothing but the operation's body, so the first result stands for the second, price and all.
@@ -30,12 +30,12 @@ func (r *recentChecks) find(operation uint32, body []byte) *checked {
 
 // keep takes a result that nobody changes from then on.
 func (r *recentChecks) keep(operation uint32, body []byte, result *checked) {
-	const overheadBytes = 160
+	const overheadBytes = 184
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.newer == nil || r.newerBytes >= generationBytes {
 		r.newer, r.older, r.newerBytes = map[checkKey]*checked{}, r.newer, 0
 	}
 	r.newer[checkKey{operation, string(body)}] = result
-	r.newerBytes += overheadBytes + len(body) + result.hintBytes()
+	r.newerBytes += overheadBytes + len(body) + result.heldBytes()
 }

@@ -32,6 +32,8 @@ func slip(name string) chain.Operation { return sampler.Slip.With(sampler.Mistak
 
 // record makes each mistake in a block among other transactions. It returns every call's fuel and every block's hash.
 func record(t *testing.T, m *Module, betweenBlocks func(*ledgertest.Ledger)) (lines []string) {
+	// The calls are compared in their order.
+	withCores(t, 1)
 	n, l := found(t, m.Observed(func(call Usage) { lines = append(lines, fmt.Sprint(call)) }))
 	r := newTraffic()
 	for _, mistake := range mistakes {

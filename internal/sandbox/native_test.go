@@ -161,33 +161,6 @@ func TestSignaturesAndHashesAreTheNodes(t *testing.T) {
 	}
 }
 
-// BenchmarkItems runs a block in which each of 500 items is minted, offered, bought and burned.
-func BenchmarkItems(b *testing.B) {
-	for name, a := range map[string]*app.Application{
-		"native": sampler.Application, "compiled": compiled(b).Application, "interpreted": interpreted(b).Application,
-	} {
-		b.Run(name, func(b *testing.B) {
-			n, l := found(b, a)
-			_, follower := found(b, a)
-			for id := range items.ID(500) {
-				offer := items.Offer{Item: id + 1, Price: 5}
-				l.Send("alice", items.Mint.With(items.Minting{Item: offer.Item, Attributes: items.Attributes{{Name: "rarity", Value: "common"}}}))
-				l.Send("alice", items.Sell.With(offer))
-				l.Send("bob", items.Buy.With(offer))
-				l.Send("bob", items.Burn.With(items.Choice{Item: offer.Item}))
-			}
-			n.Step()
-			block := &chain.Block{Header: l.Last().Header, Body: l.Last().Body.Encode()}
-			for b.Loop() {
-				executed, err := follower.Machine().Execute(block)
-				require.NoError(b, err)
-				executed.Discard()
-			}
-			b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*len(l.Last().Body.Txs)), "µs/tx")
-		})
-	}
-}
-
 func TestTheLargestBatchesOfItemsFitATransactionsFuel(t *testing.T) {
 	n, l := found(t, compiled(t).Application)
 	var mints, sales, purchases []chain.Operation

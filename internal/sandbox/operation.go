@@ -78,6 +78,8 @@ type checked struct {
 	// keys has each hinted key after its length.
 	keys  []byte
 	hints int
+	// footprint is what the check's call has touched.
+	footprint []byte
 }
 
 // anySender stands for the sender while hints are made. They come with the check, which saves a call. Since that sees
@@ -102,6 +104,7 @@ func runCheck(check *part, body []byte) (*checked, error) {
 	work, err := call.run(check, body)
 	// A faulty hint costs its fuel, and fails nothing.
 	if call.checked.work = work; call.checked.isValid {
+		call.checked.footprint = bytes.Clone(call.request.Footprint)
 		return call.checked, nil
 	}
 	if err == nil {
@@ -110,7 +113,9 @@ func runCheck(check *part, body []byte) (*checked, error) {
 	return nil, err
 }
 
-func (c *checked) hintBytes() int { return cap(c.keys) + cap(c.accounts)*len(chain.Address{}) }
+func (c *checked) heldBytes() int {
+	return cap(c.keys) + cap(c.accounts)*len(chain.Address{}) + cap(c.footprint)
+}
 
 func (c *checked) note(call abi.Call, argument []byte) {
 	switch {
@@ -140,10 +145,14 @@ func (s *step) Hint(h *app.Hints) {
 	}
 }
 
-func (s *step) Apply(c *app.Context) error { return s.operation.apply.change(c, s.body) }
-func (s *step) FirstRules() uint32         { return max(s.checked.rules, s.operation.marks.Rules) }
-func (s *step) IsVital() bool              { return s.operation.marks.IsVital }
-func (s *step) DecodingWork() uint64       { return s.checked.work }
+func (s *step) Apply(c *app.Context) error {
+	tapeOf(&c.View).Note(s.checked.footprint)
+	return s.operation.apply.change(c, s.body)
+}
+
+func (s *step) FirstRules() uint32   { return max(s.checked.rules, s.operation.marks.Rules) }
+func (s *step) IsVital() bool        { return s.operation.marks.IsVital }
+func (s *step) DecodingWork() uint64 { return s.checked.work }
 
 // CheckUnder has nothing to add, since modules are newer than all rules that check less.
 func (*step) CheckUnder(uint32) error { return nil }

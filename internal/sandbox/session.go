@@ -9,11 +9,12 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/sandbox/abi"
+	"harbor/internal/sandbox/rewrite"
 	"harbor/internal/sandbox/vm"
 )
 
 // FuelPerWork is how much fuel makes a unit of work.
-const FuelPerWork = 2500
+const FuelPerWork = rewrite.FuelPerWork
 
 // queryFuelPerWork is that for a query, which no block waits for. Writing a page of JSON takes far more fuel than reading its entries.
 const queryFuelPerWork = 4 * FuelPerWork
@@ -106,7 +107,7 @@ func newSession(v *app.View, c *app.Context) *session {
 }
 
 func (s *session) end() {
-	*s = session{reply: s.reply, nothing: s.nothing}
+	*s = session{reply: s.reply, nothing: s.nothing, request: vm.Request{Footprint: s.request.Footprint}}
 	sessions.Put(s)
 }
 
@@ -121,7 +122,7 @@ func (s *session) run(p *part, input []byte) (work uint64, _ error) {
 	}
 	s.spare = app.WorkLeft(s.view) - budget
 	r.Entry, r.Index, r.Input, r.Fuel, r.Host = p.entry, p.index, input, int64(budget*s.fuelPerWork), s
-	fuel, err := p.program.Run(r)
+	fuel, err := tapeOf(s.view).Run(p.program, r)
 	if isRepeated(p.entry) && s.view.Rules >= chain.GuardedRules {
 		fuel = max(fuel-overheadFuel(err), 0)
 	}
@@ -134,6 +135,12 @@ func (s *session) run(p *part, input []byte) (work uint64, _ error) {
 		err = failureOf(trap)
 	}
 	return budget - uint64(fuel)/s.fuelPerWork, err
+}
+
+// tapeOf is nil but in a block's transaction.
+func tapeOf(v *app.View) *vm.Tape {
+	tape, _ := app.TapeOf(v).(*vm.Tape)
+	return tape
 }
 
 // isRepeated reports whether a block can call an entry thousands of times, however few bytes it has.

@@ -2,6 +2,8 @@ package rewrite
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 
 	"harbor/internal/sandbox/wasm"
 )
@@ -47,16 +49,42 @@ func (m Marks) tables() [3]table {
 	}
 }
 
-// FootprintFuel returns what a call owes, given the first MarkBytes of its memory.
-func (m Marks) FootprintFuel(marks []byte) (fuel int64) {
+// A footprint lists the strides that have any mark. Each has its number in two bytes, and then a bit for each mark.
+const strideBytes = 2 + markStride/8
+
+// TakeFootprint returns what a call owes, given the first MarkBytes of its memory. It appends the marks to footprint,
+// and clears all but those of writes.
+func (m Marks) TakeFootprint(marks, footprint []byte) (fuel int64, _ []byte) {
 	for _, t := range m.tables() {
-		count := int64(bytes.Count(marks[t.from:t.to], []byte{1}))
+		var count int64
+		for at := t.from; ; at += markStride {
+			clean := bytes.IndexByte(marks[at:t.to], 1)
+			if clean < 0 {
+				break
+			}
+			at += clean &^ (markStride - 1)
+			stride := (*[markStride]byte)(marks[at:])
+			set := bitsOf(stride)
+			if at >= readMarks {
+				*stride = [markStride]byte{}
+			}
+			count += int64(bits.OnesCount64(set))
+			footprint = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint16(footprint, uint16(at/markStride)), set)
+		}
 		fuel += count*t.fetchFuel + max(count-t.cached, 0)*spillFuel
 	}
-	return fuel
+	return fuel, footprint
 }
 
-// footprintFuel is FootprintFuel for the guest. It needs an i32 local that is zero, and an i64 one.
+// bitsOf gives each mark a bit of its own, since a mark uses only the lowest of its eight.
+func bitsOf(stride *[markStride]byte) (set uint64) {
+	for word := range markStride / 8 {
+		set = set<<1 | binary.LittleEndian.Uint64(stride[8*word:])
+	}
+	return set
+}
+
+// footprintFuel is the fuel of TakeFootprint, for the guest. It needs an i32 local that is zero, and an i64 one.
 func (w *rewriter) footprintFuel(at, count uint32) wasm.Code {
 	out := wasm.Code{}.I64(0)
 	for _, t := range w.tables() {

@@ -2,6 +2,9 @@ package rewrite
 
 import "harbor/internal/sandbox/wasm"
 
+// FuelPerWork is how much fuel makes a unit of work.
+const FuelPerWork = 2500
+
 // A unit of fuel is under a nanosecond at worst, and ordinary code uses several in that time. Most instructions cost one.
 const (
 	callFuel, localsPerFuel = 100, 8

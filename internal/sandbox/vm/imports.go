@@ -52,7 +52,7 @@ func (i *instance) call(stack []uint64) {
 	if i.fuel.Set(i.fuel.Get() - uint64(before-i.hostFuel)); err != nil {
 		i.end(err)
 	}
-	i.transcript.note(abi.Call(stack[0]), before, i.hostFuel, reply)
+	i.transcript.note(abi.Call(stack[0]), before, i.hostFuel, reply, nil)
 	i.charge(int64(len(reply)) / bytesPerFuel)
 	switch stack[0], i.unfetched = uint64(len(reply)), nil; {
 	case reply == nil:

@@ -27,6 +27,8 @@ type Request struct {
 	Input []byte
 	Fuel  int64
 	Host  Host
+	// Footprint is set by Run, which uses its memory again. It is empty if the call was stopped.
+	Footprint []byte
 }
 
 // MaxInputBytes is what fits in a guest's inbox.
@@ -42,18 +44,22 @@ func (p *Program) Run(r *Request) (fuel int64, err error) {
 	copy(inbox[copy(inbox, abi.Bytes(&r.Header)):], r.Input)
 	i.host, i.arguments = r.Host, [...]uint64{uint64(r.Entry), uint64(r.Index), uint64(len(r.Input))}
 	err = i.entry.CallWithStack(i, i.arguments[:])
-	if i.payForFootprint(p.marks); err != nil {
+	r.Footprint = i.payForFootprint(p.marks, r.Footprint[:0])
+	if err != nil {
 		err = i.explain(err)
 	}
 	if i.host = nil; i.fault != nil {
 		if i.hasEngineFailed && p.interpreter != nil {
-			return p.runAgain(*r, i.transcript)
+			return p.runAgain(r, i.transcript)
 		}
 		panic(i.fault)
 	}
 	i.reset()
 	if fuel = i.fuelLeft(); fuel < 0 && err == nil {
 		err = &Trap{IsOutOfFuel: true, Reason: outOfFuel}
+	}
+	if err != nil {
+		r.Footprint = r.Footprint[:0]
 	}
 	return max(fuel, 0), err
 }
@@ -120,8 +126,10 @@ func (i *instance) prepare(fuel int64) {
 func (i *instance) fuelLeft() int64 { return int64(i.fuel.Get() + i.reserve.Get()) }
 
 // payForFootprint follows each call. The guest only looks whether it could pay.
-func (i *instance) payForFootprint(layout rewrite.Marks) {
-	i.fuel.Set(i.fuel.Get() - uint64(layout.FootprintFuel(i.marks)))
+func (i *instance) payForFootprint(layout rewrite.Marks, footprint []byte) []byte {
+	fuel, footprint := layout.TakeFootprint(i.marks, footprint)
+	i.fuel.Set(i.fuel.Get() - uint64(fuel))
+	return footprint
 }
 
 // charge is for an import, and ends the call if its fuel has run out.

@@ -49,9 +49,8 @@ func (i *instance) writable(at, size uint64) []byte {
 	return space
 }
 
-// reset takes the instance back to the image.
+// reset takes the instance back to the image, once it has paid for its footprint.
 func (i *instance) reset() {
-	clear(i.marks[len(i.cards):])
 	for index, variable := range i.variables {
 		variable.Set(i.image.variables[index])
 	}

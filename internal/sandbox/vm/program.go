@@ -25,7 +25,7 @@ const (
 	// startFuel is for the module's main function.
 	startFuel = 4_000_000_000
 	// maxIdle bounds the instances that are kept between calls, of up to 16 MiB each.
-	maxIdle = 8
+	maxIdle = 12
 )
 
 // Options change how a program is run, and never its results.
@@ -123,7 +123,7 @@ func (p *Program) takeImage(data []byte) error {
 		if err == nil {
 			return wasm.Refusal("its main function does not call cli.Main")
 		}
-		first.payForFootprint(p.marks)
+		first.payForFootprint(p.marks, nil)
 		if err = first.explain(err); first.fault != nil {
 			return first.fault
 		}

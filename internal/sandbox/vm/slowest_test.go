@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/internal/sandbox/abi"
+	"harbor/internal/sandbox/rewrite"
 	"harbor/internal/sandbox/wasm"
 	"harbor/internal/sandbox/wasm/wasmtest"
 )
@@ -81,12 +82,16 @@ func maze(functions, landings int32, apart int) []byte {
 
 // tour calls so many functions directly, in a random order. They are so many loads apart.
 func tour(functions, apart int) []byte {
+	calls, helpers := stopsOfTour(functions, apart)
+	return crafted(nil, repeating(1, calls), helpers...)
+}
+
+func stopsOfTour(functions, apart int) (calls code, _ []function) {
 	padding := code{}.I32(0).Op(bytes.Repeat([]byte{wasm.I32Load, 0, 0}, apart)...).Op(wasm.Drop)
-	var calls code
 	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(functions) {
 		calls = calls.Get(0).Call(uint32(firstHelper + index))
 	}
-	return crafted(nil, repeating(1, calls), slices.Repeat([]function{{Signature: takesWords(1), Body: code{}.Get(0).If(padding)}}, functions)...)
+	return calls, slices.Repeat([]function{{Signature: takesWords(1), Body: code{}.Get(0).If(padding)}}, functions)
 }
 
 // guess branches on each of the upper bits of a random number.
@@ -162,6 +167,40 @@ func BenchmarkSlowest(b *testing.B) {
 	b.Run("chase in many hooks", func(b *testing.B) {
 		timeFuel(b, crafted(chains(regions, regionBytes/64, 64), follow(regionBytes/64)), someFuel)
 	})
+}
+
+// BenchmarkSlowestWarm does the same for a block of short calls, which gets back what they pay for warm marks.
+func BenchmarkSlowestWarm(b *testing.B) {
+	calls, helpers := stopsOfTour(1000, 300)
+	// A copy marks only the first card that it reads, so this empties the cache behind the marks' back.
+	var evict code
+	for from := range int32(16) {
+		evict = evict.I32(1<<20).I32(12<<20+from<<17).I32(1<<17).Op(wasm.Prefixed, wasm.MemoryCopy, 0, 0)
+	}
+	fill := code{}.I32(12<<20).I32(1).I32(2<<20).Op(wasm.Prefixed, wasm.MemoryFill, 0)
+	for name, module := range map[string][]byte{
+		"chase in 256 KiB":      crafted(chains(1, 1<<12, 64), follow(1<<12)),
+		"a line of each card":   crafted(chains(1, 1<<9, 512), follow(1<<9)),
+		"chase in one set":      crafted(chains(1, 1<<9, 16<<10), follow(1<<9)),
+		"tour":                  crafted(nil, calls, helpers...),
+		"tour and chase":        crafted(chains(1, 1<<9, 16<<10), calls.Op(follow(1<<9)...), helpers...),
+		"copy, tour and chase":  crafted(chains(1, 1<<12, 64).Op(fill...), evict.Op(calls...).Op(follow(1<<12)...), helpers...),
+		"few marks, many calls": crafted(chains(1, 4, 512), follow(4)),
+	} {
+		b.Run(name, func(b *testing.B) {
+			p, err := Start(module, Options{})
+			require.NoError(b, err)
+			var warm rewrite.Warm
+			var paid int64
+			for r := (&Request{Fuel: someFuel, Host: silent}); b.Loop(); {
+				left, err := p.Run(r)
+				require.NoError(b, err)
+				paid += someFuel - left - warm.Refund(r.Footprint)
+			}
+			b.ReportMetric(b.Elapsed().Seconds()*1e3*someFuel/float64(paid), "mean-ms")
+			require.NoError(b, p.Close())
+		})
+	}
 }
 
 const regions, regionBytes = 56, 256 << 10

@@ -49,14 +49,21 @@ func (i *instance) end(reason error) {
 // catchFault is deferred by every import.
 func (i *instance) catchFault() {
 	cause := recover()
+	if cause == nil {
+		return
+	}
+	if cause != errUnwind { //nolint:errorlint // It is never wrapped.
+		i.fault = asFault(cause)
+	}
+	panic(errUnwind)
+}
+
+// asFault takes a panic of the host, which is never the guest's doing.
+func asFault(cause any) app.Fault {
 	if known, is := cause.(app.Fault); is {
-		i.fault = known
-	} else if cause != nil && cause != errUnwind { //nolint:errorlint // It is never wrapped.
-		i.fault = fault{fmt.Errorf("%v\n%s", cause, debug.Stack())}
+		return known
 	}
-	if cause != nil {
-		panic(errUnwind)
-	}
+	return fault{fmt.Errorf("%v\n%s", cause, debug.Stack())}
 }
 
 // specified are the traps that WebAssembly itself defines, in the words of wazero, which exports no values for them.
