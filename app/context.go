@@ -60,7 +60,7 @@ func (c *Context) write(key, value []byte) {
 	if w.existed {
 		growth -= EntrySize(len(key), len(r.saved)-w.keyEnd)
 	}
-	if growth != 0 && IsCounted(key) {
+	if growth != 0 && isCounted(&c.Moment, key) {
 		r.growth += growth
 	}
 	if w.valueEnd = len(r.saved); r.depth > 0 {

@@ -205,7 +205,7 @@ func (c *Context) heed(t *chain.Transfer) error {
 		return ErrStateFull
 	}
 	if isInForce := decree.Kind == ban.kind(true); isInForce || decree.Kind == ban.kind(false) {
-		ban.set(c.bank(), isInForce)
+		ban.setForeign(c.bank(), isInForce)
 	}
 	return nil
 }

@@ -21,6 +21,12 @@ var (
 	DepositPool = ReservedAddress("launch deposits")
 )
 
+// TabAccount returns the account that pays for the state which an origin's transfers add to a ledger, once that origin's
+// tab there is full. Anybody can put the ledger's own currency in it, and nobody can take it out.
+func TabAccount(origin Asset) Address {
+	return ReservedAddress("tab of ledger " + strconv.FormatUint(uint64(origin), 10))
+}
+
 // MaxTransferMemo bounds a transfer's memo, in bytes.
 const MaxTransferMemo = 64
 

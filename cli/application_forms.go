@@ -19,7 +19,7 @@ var errOtherForm = errors.New("`harbor app show` lists its operations, and `harb
 // checkBuiltIn refuses built-in operations that a ledger would read differently. A transaction names only an
 // operation's kind, and a builder may have given that kind other arguments.
 func (p *program) checkBuiltIn(ctx context.Context, ledger *client.Ledger, operations ...chain.Operation) error {
-	if i := slices.IndexFunc(operations, needsNewestRules); i >= 0 {
+	if i := slices.IndexFunc(operations, needsProvenRules); i >= 0 {
 		if err := checkRulesOf(ctx, ledger, fmt.Sprintf("operations such as %q", operations[i].Kind)); err != nil {
 			return err
 		}

@@ -28,10 +28,12 @@ func (p *program) assetShowCommand() *cobra.Command {
 		report := &found.Value
 		return p.Print(struct {
 			*app.CurrencyReport
+			TabAccount chain.Address `json:"tab_account"`
 			reading
-		}{report, found.reading}, func(w io.Writer) {
+		}{report, chain.TabAccount(report.Asset), found.reading}, func(w io.Writer) {
 			console.Row(w, "Supply", describeUnits(report.Supply, report.Issue))
 			console.Row(w, "On other ledgers", describeUnits(report.Abroad, report.Issue))
+			console.Row(w, "Tab account", chain.TabAccount(report.Asset).String())
 			if report.Issue == nil {
 				console.Row(w, "Issuer", "none, so nobody can mint or freeze it")
 				return
@@ -42,7 +44,9 @@ func (p *program) assetShowCommand() *cobra.Command {
 				console.Row(w, "Paused", "yes")
 			}
 			for _, d := range report.Destinations {
-				console.Row(w, "To "+p.lineName(command.Context(), d.Ledger), describeDestination(d, report.Rulings, slices.Contains(report.SentAgain, d.Ledger)))
+				name := p.lineName(command.Context(), d.Ledger)
+				isBelow := func(rules uint32) bool { return p.isBelowRules(command.Context(), name, rules) }
+				console.Row(w, "To "+name, describeDestination(d, report, isBelow))
 			}
 		})
 	}
@@ -65,20 +69,30 @@ func describeUnits(amount uint64, issue *app.Issue) string {
 	return fmt.Sprintf("%s (%s)", console.Amount(amount), strings.TrimSpace(written))
 }
 
-func describeDestination(d app.Destination, rulings uint64, wasSentAgain bool) string {
+// describeDestination calls isBelow, which asks for the destination's version of the rules, only about a refusal.
+func describeDestination(d app.Destination, report *app.CurrencyReport, isBelow func(rules uint32) bool) string {
 	text := "forbidden"
 	if d.Allowed {
 		text = "allowed"
 	}
-	switch {
-	case wasSentAgain:
-		text += ", but it refused the issuer's word (" + describeRefusal(d.Refusal) + "), and has yet to confirm the repeat, which takes version 6 of the rules; `harbor asset frozen` on it shows what holds"
-	case d.Refusal != "":
-		text += ", but the issuer's word has not got through: " + describeRefusal(d.Refusal)
-	case d.Told < rulings:
-		text += fmt.Sprintf(", but up to %s freezes or unfreezes have yet to be sent", console.Amount(rulings-d.Told))
+	if d.Refusal == "" {
+		if d.Told < report.Rulings {
+			text += fmt.Sprintf(", but up to %s freezes or unfreezes have yet to be sent", console.Amount(report.Rulings-d.Told))
+		}
+		return text
 	}
-	return text
+	reason := describeRefusal(d.Refusal)
+	if d.Refusal == app.FailureCode(app.ErrStateFull) && !isBelow(chain.WideRules) {
+		reason = "it has no room for more frozen accounts that hold nothing there; fund the tab account on it, or have its state limit raised"
+	}
+	if !slices.Contains(report.SentAgain, d.Ledger) {
+		return text + ", but the issuer's word has not got through: " + reason
+	}
+	text += ", but it refused the issuer's word (" + reason + "), and has yet to confirm the repeat"
+	if isBelow(chain.GuardedRules) {
+		text += fmt.Sprintf(", which takes version %d of the rules", chain.GuardedRules)
+	}
+	return text + "; `harbor asset frozen` on it shows what holds"
 }
 
 func (p *program) frozenCommand() *cobra.Command {

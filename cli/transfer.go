@@ -180,7 +180,7 @@ func (p *program) awaitDelivery(ctx context.Context, receipt *client.Receipt) er
 	case err != nil:
 		return fmt.Errorf("the transfer was sent, but is not known to have arrived (%w); do not send it again, and see `harbor transfer show %v --ledger %d`", err, receipt.ID, receipt.Header.Ledger)
 	case reports[0].Status == transfers.Returned:
-		return fmt.Errorf("the transfer was returned (%s): %s", reports[0].Refusal, describeRefusal(reports[0].Refusal))
+		return fmt.Errorf("the transfer was returned (%s): %s", reports[0].Refusal, reports[0].describeRefusal())
 	}
 	return nil
 }

@@ -33,6 +33,7 @@ type transferReport struct {
 	AssetID    chain.Asset    `json:"asset_id"`
 	Amount     uint64         `json:"amount"`
 	Memo       string         `json:"memo,omitempty"`
+	origin     chain.Asset
 }
 
 type tracker func(context.Context, *client.Client, *client.Ledger, chain.Transfer) (transfers.Progress, error)
@@ -57,7 +58,7 @@ func (p *program) trackTransfers(ctx context.Context, receipt *client.Receipt, t
 		reports = append(reports, transferReport{
 			Progress: progress, ID: receipt.ID, Ledger: receipt.Ledger, LedgerID: receipt.Header.Ledger,
 			ToLedger: p.lineName(ctx, t.Destination), ToLedgerID: t.Destination, Number: t.Number, From: t.From, To: t.To,
-			Asset: p.lineName(ctx, t.Asset), AssetID: t.Asset, Amount: t.Amount, Memo: t.Memo,
+			Asset: p.lineName(ctx, t.Asset), AssetID: t.Asset, Amount: t.Amount, Memo: t.Memo, origin: t.Origin,
 		})
 	}
 	if len(reports) == 0 {
@@ -131,7 +132,7 @@ func (r *transferReport) describe(w io.Writer, book addressBook) {
 	fmt.Fprintf(w, "%s from %s on %s to %s on %s: %s.\n", describeFunds(r.Amount, r.Asset), book.name(r.From), r.Ledger, book.name(r.To), r.ToLedger,
 		strings.ReplaceAll(r.Status, "_", " "))
 	if r.Refusal != "" {
-		fmt.Fprintf(w, "It was refused (%s): %s.\n", r.Refusal, describeRefusal(r.Refusal))
+		fmt.Fprintf(w, "It was refused (%s): %s.\n", r.Refusal, r.describeRefusal())
 	}
 	if r.Status == transfers.Unknown {
 		fmt.Fprintf(w, "No node of %s says whether it has arrived. Ask again, and do not send the funds afresh.\n", r.ToLedger)
@@ -142,6 +143,14 @@ func (r *transferReport) describe(w io.Writer, book addressBook) {
 	} else if r.WaitingFor != "" {
 		fmt.Fprintf(w, "It waits for %s to take it. If that lasts more than seconds, see `harbor status`.\n", r.WaitingFor)
 	}
+}
+
+func (r *transferReport) describeRefusal() string {
+	if r.Refusal == app.FailureCode(app.ErrTabFull) {
+		return fmt.Sprintf("%s has used up its free room for new balances on %s; to buy more, pay %s's own currency to %v there",
+			r.Ledger, r.ToLedger, r.ToLedger, chain.TabAccount(r.origin))
+	}
+	return describeRefusal(r.Refusal)
 }
 
 func describeRefusal(code string) string {

@@ -1,6 +1,7 @@
 package crosschain
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"strconv"
@@ -288,10 +289,26 @@ func (m *model) checkQueues() {
 			}
 			e.queued = hub.Sent
 		})
+		m.checkRoom(e.ledger)
 	}
 	balance, err := assetmodel.Reconcile(accounts, true)
 	require.NoError(m.t, err)
 	require.NoError(m.t, balance.CheckQueues(states, hubs))
+}
+
+// checkRoom demands that the size which a ledger has kept up, through moves and takeovers, is that of its entries, and
+// that its neighbours owe at most a quarter of its limit.
+func (m *model) checkRoom(l *ledgertest.Ledger) {
+	version := l.Machine().Pin()
+	defer version.Release()
+	var size int64
+	for key, value := range version.Entries {
+		if !bytes.HasPrefix(key, []byte("l/")) {
+			size += app.CountedSize(l.Head().Moment(), key, value)
+		}
+	}
+	require.EqualValues(m.t, size, l.Head().Room.Size, l.Genesis.Name)
+	l.Read(app.Namespace, func(v *app.View) { require.LessOrEqual(m.t, app.OwedByAll(v), l.Head().Room.Limit()/4) })
 }
 
 // checkFundsShown holds the queries that every ledger answers to the model.

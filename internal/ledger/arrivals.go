@@ -28,6 +28,8 @@ const maxRefusals = 1024
 type arrivals struct {
 	count, refused int
 	work           uint64
+	// forewarnings are for the block's end.
+	forewarnings []app.Forewarning
 }
 
 func (a *arrivals) isFull(rules uint32, id chain.LedgerID) bool {
@@ -59,6 +61,9 @@ func (b *Block) welcome(t chain.Transfer, refusal error, credited int64) error {
 	x := b.execution
 	if t.IsDecree(b.Rules) {
 		// The application has no say, and a ledger that is retiring keeps it for its successor.
+		if b.Rules >= chain.WideRules {
+			return x.fitOnTab(t.Origin, credited, 0)
+		}
 		if b.Rules >= chain.GuardedRules && t.To.IsZero() {
 			// A pause adds only an entry for each currency, and the validators approved each.
 			return nil
@@ -76,7 +81,27 @@ func (b *Block) welcome(t chain.Transfer, refusal error, credited int64) error {
 		// The pool grows only by an entry for each currency, and the validators approved each.
 		return nil
 	}
-	return x.fitArrival(x.run.Growth()-before, t.Refusal != "")
+	growth := x.run.Growth() - before
+	switch {
+	case b.Rules < chain.WideRules || t.Refusal != "":
+		return x.fitArrival(growth, t.Refusal != "")
+	case credited > 0 && b.bringsFee(&t):
+		return x.fitOnTab(t.Origin, growth, credited)
+	}
+	return x.fitOnTab(t.Origin, growth, 0)
+}
+
+// Forewarnings returns those that the block's packets have brought.
+func (b *Block) Forewarnings() []app.Forewarning { return b.execution.arrivals.forewarnings }
+
+// Forewarn replaces them.
+func (b *Block) Forewarn(all []app.Forewarning) { b.execution.arrivals.forewarnings = all }
+
+// HeedForewarnings follows the block's last Receive, which may have ended a ban that a later decree begins again.
+func (b *Block) HeedForewarnings() {
+	for _, f := range b.Forewarnings() {
+		b.execution.run.HeedAhead(b.Context, f)
+	}
 }
 
 // leastStall is how late a block must be for its ledger to withhold transfers. No operators replace a lost block that soon.
@@ -156,8 +181,7 @@ func (x *execution) react(t chain.Transfer, reaction func(*app.Context, chain.Tr
 	return err
 }
 
-// fitArrival keeps the last quarter of the room for the ledger's own users. A transfer pays its fee
-// elsewhere, so nothing else would stop a free ledger from filling this one with accounts.
+// fitArrival keeps the last quarter of the room for the ledger's own users. From version 7 of the rules it is only for refunds.
 func (x *execution) fitArrival(growth int64, isRefund bool) error {
 	if isRefund || growth < app.EntryOverhead {
 		return x.fit(growth, true)

@@ -90,6 +90,9 @@ func (x *execution) settle(tx decodedTx, growth int64, events []chain.Event) err
 	if growth > 0 && growth < chain.PricedBytes && x.role.Rules >= chain.GuardedRules && app.ProposesKeys(tx.Tx) && x.isOverByAtMost(x.room.reserve()/2) {
 		growth = 0
 	}
+	if x.role.Rules >= chain.WideRules {
+		x.relieveTab(events)
+	}
 	if tx.mandates == nil {
 		return x.chargeGrowth(tx, growth)
 	}

@@ -71,7 +71,7 @@ func Start(rules Rules, genesis *chain.Genesis, tree *state.Tree) (*Machine, err
 	if head.Outcome, err = rules.Role.Start(run.Context(rules.Role.Namespace(), moment), genesis); err != nil {
 		return nil, err
 	}
-	if head.Room = measure(draft.Skim).after(0, head.StateTerms); head.Rules > chain.FirstRules {
+	if head.Room = measure(moment, draft.Skim).after(0, head.StateTerms); head.Rules > chain.FirstRules {
 		head.Room.setDefaultLimit(genesis.Ledger)
 	}
 	own, before := run.Context(namespace, moment), &Head{Hash: head.Hash}
@@ -101,7 +101,7 @@ func Resume(rules Rules, genesis *chain.Genesis, tree *state.Tree, header *chain
 	stored := headCell.Get(view)
 	head.NextProviderHeight, head.Standing, head.Absent, head.BlockGap = stored.NextProviderHeight, stored.Standing, stored.Absent, stored.BlockGap
 	if head.Room = roomCell.Get(view); head.Rules == chain.FirstRules {
-		head.Room = measure(version.Entries)
+		head.Room = measure(head.Moment(), version.Entries)
 	}
 	head.StateTerms, head.Rota = head.Room.Terms, loadRota(view)
 	var errSigners, errNext error

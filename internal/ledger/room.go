@@ -13,7 +13,7 @@ import (
 // A Room is how large a ledger's state is and may become, in bytes as app.EntrySize counts them. Under
 // the first rules it has only a Size.
 //
-// The ledger's own records are not counted. They are a head and the ids of two minutes. Nor is what app.IsCounted leaves out.
+// The ledger's own records are not counted. They are a head and the ids of two minutes. Nor is what app.CountedSize leaves out.
 type Room struct {
 	Size  uint64
 	Terms chain.StateTerms
@@ -31,13 +31,14 @@ const providerLimitMiB = 8 * chain.DefaultStateLimitMiB
 
 // measure sizes a whole state. The first rules store no size, so a node measures it as it starts and
 // then keeps count. The block that moves needs no scan.
-func measure(entries iter.Seq2[[]byte, []byte]) (room Room) {
+func measure(at app.Moment, entries iter.Seq2[[]byte, []byte]) Room {
+	var size int64
 	for key, value := range entries {
-		if !bytes.HasPrefix(key, []byte(namespace)) && app.IsCounted(key) {
-			room.Size += uint64(app.EntrySize(len(key), len(value)))
+		if !bytes.HasPrefix(key, []byte(namespace)) {
+			size += app.CountedSize(at, key, value)
 		}
 	}
-	return room
+	return Room{Size: uint64(max(size, 0))}
 }
 
 // setDefaultLimit is for a ledger's start, or for when it leaves the first rules.

@@ -82,7 +82,7 @@ func requireSizeIsExact(t require.TestingT, machine *ledger.Machine) {
 	var size int64
 	for key, value, found := version.Seek(nil, nil); found; key, value, found = version.Seek(nil, append(bytes.Clone(key), 0)) {
 		if !bytes.HasPrefix(key, []byte("l/")) {
-			size += app.EntrySize(len(key), len(value))
+			size += app.CountedSize(machine.Head().Moment(), key, value)
 		}
 	}
 	require.EqualValues(t, size, machine.Head().Room.Size)

@@ -103,6 +103,9 @@ func (role) Migrate(b *ledger.Block) {
 	if b.Rules == chain.GuardedRules {
 		ledger.DateModule(b.Context)
 	}
+	if b.Rules == chain.WideRules {
+		b.DiscountRecords()
+	}
 }
 
 func (role) Begin(*ledger.Block) {}

@@ -53,6 +53,9 @@ func (*role) Migrate(b *ledger.Block) {
 	if b.Rules == chain.ProvenRules {
 		ledgers.MoveToRecordedEnds(b.Context)
 	}
+	if b.Rules == chain.WideRules {
+		b.DiscountRecords()
+	}
 }
 
 func (r *role) Begin(b *ledger.Block) {

@@ -58,6 +58,8 @@ type Batch struct {
 	Rules uint32
 	// Transfers follow those that the receiver has taken.
 	Transfers []chain.Transfer
+	// Forewarnings are the freezes and pauses in the whole of the provider's queue.
+	Forewarnings []app.Forewarning
 	// IsCutShort means that the proof ends before they do, and that the sender may retain more.
 	IsCutShort bool
 }
@@ -87,6 +89,9 @@ func (b *Batch) readOffer(v *app.View, to Place, fromQueue bool, lastTakenFrom c
 	if isGuarded {
 		// This keeps it in the proof.
 		b.readDating(v, fromQueue)
+	}
+	if to.Rules >= chain.WideRules && fromQueue {
+		b.readForewarnings(v, &room)
 	}
 	if isGuarded && !fromQueue {
 		b.readWithheld(v, to.Received, lastTakenFrom, room)
@@ -228,11 +233,20 @@ func Accept(b *ledger.Block, batch *Batch) {
 	if len(batch.Transfers) > len(b.Arriving) {
 		b.Arriving, b.ArrivingFrom, b.ArrivingDating = batch.Transfers, batch.Time, batch.Dating
 	}
+	if len(batch.Forewarnings) > 0 {
+		// A block's packets are in order, so the last has the newest list.
+		b.Forewarn(batch.Forewarnings)
+	}
 }
 
 // Adds reports whether Accept would change anything on a consumer. The batch may be nil.
 func Adds(b *ledger.Block, batch *Batch) bool {
-	return batch != nil && (len(batch.Transfers) > len(b.Arriving) || paced(b, batch.Received) > b.Port().Confirmed)
+	if batch == nil {
+		return false
+	}
+	// Otherwise whoever brought each header first, and without the list, could keep freezes in their turn.
+	forewarns := len(batch.Transfers) > 0 && len(batch.Forewarnings) > len(b.Forewarnings())
+	return forewarns || len(batch.Transfers) > len(b.Arriving) || paced(b, batch.Received) > b.Port().Confirmed
 }
 
 // confirmPace is how much of a consumer's exit one packet frees, from version 3 of the rules. It is less than
@@ -271,6 +285,7 @@ func Receive(b *ledger.Block, retiring bool) {
 			b.NoteTaken()
 		}
 	}
+	b.HeedForewarnings()
 	b.Proclaim()
 	endBacklog(b)
 }

@@ -49,17 +49,24 @@ func (h *hub) routeDecree(from *line, t chain.Transfer) {
 		refusal = app.ErrCannotFreeze
 	case kind == chain.DecreeForbid:
 		allowed.Delete(h.c, pair{t.Asset, to.currency})
-	case !h.hasRoom(to, &t):
-		refusal = ErrQueueFull
-	case kind == chain.DecreeAllow:
+	case kind == chain.DecreeAllow && h.hasRoom(to, &t):
 		allowed.Set(h.c, pair{t.Asset, to.currency}, struct{}{})
 	default:
-		h.enqueue(to, &t)
-		h.noteQueued(to, &t)
+		refusal = h.queueDecree(to, &t)
 	}
 	if t.Refusal = app.FailureCode(refusal); refusal != nil {
 		h.enqueue(from, &t)
 	}
+}
+
+func (h *hub) queueDecree(to *line, t *chain.Transfer) error {
+	isListed := h.forewarn(to, t)
+	if !isListed && !h.hasRoom(to, t) {
+		return ErrQueueFull
+	}
+	h.enqueue(to, t)
+	h.noteQueued(to, t)
+	return nil
 }
 
 // heeds asks a line that started on earlier rules for a proof that it has left them.

@@ -60,7 +60,7 @@ func TestAPauseGoesAheadOfFreezesThatWait(t *testing.T) {
 }
 
 func TestAFullLedgerTakesAPauseAndAnUnfreezeBehindTheFreezesThatItRefuses(t *testing.T) {
-	w, usd := newCrowded(t, 0)
+	w, usd := newCrowded(t, chain.GuardedRules)
 	w.limitQuill("16")
 	w.must(usd, "alice", freeze(bob, true))
 	w.limitQuill("1")
@@ -100,7 +100,7 @@ func TestARefusalShowsUntilEveryFreezeHasGotThrough(t *testing.T) {
 }
 
 func TestASuccessorRepeatsTheFreezesThatWereRefused(t *testing.T) {
-	w, usd := newCrowded(t, 0)
+	w, usd := newCrowded(t, chain.GuardedRules)
 	w.must(usd, "alice", freeze(bob, true))
 	w.retire(usd)
 	heir := w.LaunchAs(w.NewSuccessor("usd2", usd))

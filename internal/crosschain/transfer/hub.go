@@ -88,6 +88,9 @@ func ServeProvider(b *ledger.Block) {
 	}
 	out := routeOwn(b)
 	in := readCounts(&b.View, chain.ProviderID, true)
+	if b.Rules >= chain.WideRules {
+		in.readForewarnings(&b.View, &inward)
+	}
 	in.readTransfers(&b.View, out.Received, true, inward)
 	Accept(b, in)
 	Receive(b, false)
@@ -125,6 +128,8 @@ type line struct {
 	isUnproven bool
 	// isWithheld means that its new transfers wait, after a stall.
 	isWithheld bool
+	// ahead is nil until it is needed.
+	ahead *forewarnings
 }
 
 func (h *hub) open(currency chain.Asset) *line {
@@ -150,6 +155,7 @@ func (h *hub) save() {
 		if l.Link != l.stored {
 			links.Set(h.c, l.currency, l.Link)
 		}
+		h.saveForewarnings(l)
 	}
 }
 
@@ -166,6 +172,7 @@ func (h *hub) confirm(l *line, count uint64) {
 		} else {
 			taken.Set(h.c, pair{l.currency, t.Origin}, t.Number)
 			h.noteTaken(l, &t)
+			h.dropForewarning(l, &t)
 		}
 		queues.Delete(h.c, key)
 	}

@@ -10,6 +10,8 @@ const (
 	MaxQueued = 8192
 	// QueueRoom takes its place from version 3. One origin can fill half of it.
 	QueueRoom = 32_768
+	// ownPlaces are kept for each origin beyond that room, from version 7. Fifteen origins that each took half of the rest would fill it.
+	ownPlaces = 64
 )
 
 // These came with version 3 of the rules, and leave out returns.
@@ -38,6 +40,9 @@ func (h *hub) hasRoom(to *line, t *chain.Transfer) bool {
 	used := to.Sent - to.Confirmed
 	if t.From != chain.FeePool || h.c.Rules >= chain.GuardedRules {
 		share, _ := shares.Get(h.c, pair{to.currency, t.Origin})
+		if h.c.Rules >= chain.WideRules && share < ownPlaces {
+			return true
+		}
 		if t.IsDecree(h.c.Rules) || h.isFee(t, to) {
 			share /= 3
 		}

@@ -18,7 +18,7 @@ func (p *program) checkRulesHave(ctx context.Context, name, feature string) erro
 	return checkRulesOf(ctx, ledger, feature)
 }
 
-func needsNewestRules(operation chain.Operation) bool {
+func needsProvenRules(operation chain.Operation) bool {
 	common := payments.Application.Operation(operation.Kind)
 	return common != nil && common.FirstRules() == chain.ProvenRules
 }
