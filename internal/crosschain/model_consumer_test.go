@@ -72,6 +72,9 @@ func (m *model) takePacket(packet *chain.Packet) {
 	if end := m.byID(packet.Header.Ledger).end; m.network.Provider.Head().Rules >= chain.StrictRules && (end == nil || end.Hash == chain.Hash{}) {
 		c.tip = provider.Tip{Height: packet.Header.Height, Hash: packet.Header.Hash()}
 	}
+	if c.state == provider.StateRunning {
+		m.stake.Acknowledge(c.acknowledged, packet.Header.MaturedThrough)
+	}
 	c.read = packet.Header.Height
 	c.consumed, c.acknowledged = packet.Header.Log.Length, max(c.acknowledged, packet.Header.MaturedThrough)
 }

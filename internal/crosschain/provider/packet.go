@@ -6,6 +6,7 @@ import (
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/crosschain/provider/history"
 	"harbor/internal/crosschain/provider/ledgers"
 	"harbor/internal/crosschain/transfer"
 	"harbor/internal/ledger"
@@ -106,7 +107,11 @@ func (q *inquiry) packet(packet *chain.Packet) error {
 		inbox.Height, inbox.ProviderHeight, inbox.Time = header.Height, header.ProviderHeight, header.Time
 		from.SetTip(q.c, header)
 		// No consumer can be done with stake that it has not yet signed with.
-		inbox.MaturedThrough = max(inbox.MaturedThrough, min(header.MaturedThrough, header.ProviderHeight))
+		acknowledged := max(inbox.MaturedThrough, min(header.MaturedThrough, header.ProviderHeight))
+		if from.State == ledgers.Running {
+			history.NoteAcknowledgement(q.c, inbox.MaturedThrough, acknowledged, q.settings)
+		}
+		inbox.MaturedThrough = acknowledged
 	}
 	from.Save(q.c)
 	if batch != nil {

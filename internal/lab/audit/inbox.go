@@ -71,6 +71,7 @@ func (in *inbox) read(b *block, packet *chain.Packet, reports map[chain.LedgerID
 			return err
 		}
 	}
+	in.timeline.noteHalt(b, from, header.MaturedThrough)
 	from.outbox, from.acknowledged = header.Log, max(from.acknowledged, header.MaturedThrough)
 	return nil
 }

@@ -63,8 +63,9 @@ func (r *release) checkHorizon(b *block) error {
 		return fmt.Errorf("a penalty on the stake of block %d is not settled", r.penalties.lowestOpen())
 	}
 	for height := r.book.horizon + 1; b.rules >= chain.AssetRules && height <= horizon; height++ {
-		period := r.timeline.longest(height, b.Height, func(s *chain.Settings) chain.Duration { return s.UnbondingPeriod })
-		if age := min(b.Time.Since(r.timeline.moments[height].time), r.ran[b.Height]-r.ran[height]); age < period {
+		since := r.timeline.liableSince(height)
+		period := r.timeline.longest(since, b.Height, func(s *chain.Settings) chain.Duration { return s.UnbondingPeriod })
+		if age := min(b.Time.Since(r.timeline.moments[since].time), r.ran[b.Height]-r.ran[since]); age < period {
 			return fmt.Errorf("block %d has had only %v of its %v, in time and in blocks", height, age, period)
 		}
 	}

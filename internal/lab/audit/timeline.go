@@ -37,6 +37,8 @@ type consumer struct {
 	launched, noticed, retired uint64
 	// acknowledged is the highest maturity that a packet has brought with all of its outbox.
 	acknowledged uint64
+	// halts are the steps of that which were long enough to hide one.
+	halts []halt
 	// outbox is how far the provider has been shown the consumer's outbox.
 	outbox chain.LogEnd
 	// headers are those of its packets, and downtimes the reports in them, for its own audit to confirm.
@@ -45,6 +47,32 @@ type consumer struct {
 	// lineage has the provider's own record of its end, and closings are those that the provider took.
 	lineage  *provider.Lineage
 	closings []provider.Closing
+}
+
+// A halt lies between two provider heights.
+type halt struct{ after, until uint64 }
+
+// noteHalt takes a consumer's acknowledgement, as a provider block reads it.
+func (t *timeline) noteHalt(b *block, c *consumer, acknowledged uint64) {
+	s := t.moments[b.Height-1].settings
+	step := halt{max(c.acknowledged, c.launched), min(acknowledged, b.Height-1)}
+	isLong := step.after < step.until && t.moments[step.until].time.Since(t.moments[step.after].time) > max(s.TrustPeriod, s.UnbondingPeriod/64)
+	if isLong && c.noticed == 0 && b.rules >= chain.WideRules && s.RetireAfter == chain.Never {
+		c.halts = append(c.halts, step)
+	}
+}
+
+// liableSince returns the provider block from which the unbonding period of another counts.
+func (t *timeline) liableSince(height uint64) uint64 {
+	since := height
+	for _, c := range t.consumers {
+		for _, h := range c.halts {
+			if h.after < height && height < h.until {
+				since = max(since, h.until)
+			}
+		}
+	}
+	return since
 }
 
 func (t *timeline) newest() *moment { return &t.moments[len(t.moments)-1] }

@@ -18,6 +18,7 @@ func (r *releaseCheck) check(b *block) error {
 	}
 	for _, packet := range b.packets() {
 		taken := &r.acknowledged[packet.Header.Ledger]
+		r.stake.Acknowledge(*taken, packet.Header.MaturedThrough)
 		*taken = max(*taken, packet.Header.MaturedThrough)
 	}
 	lowest := b.Header.Height

@@ -29,6 +29,8 @@ type Model struct {
 	rules uint32
 	// cutoff is where the horizon would be if no penalty held it.
 	horizon, cutoff uint64
+	// countsFrom has the blocks whose unbonding period is that of a later one.
+	countsFrom map[uint64]uint64
 
 	book
 	standings map[string]*standing
@@ -73,7 +75,7 @@ func New(genesis *chain.Genesis, bonded map[Position]uint64, saw func(what strin
 	founders, _ := chain.NewSet(genesis.Validators)
 	m := &Model{
 		settings: genesis.Settings, saw: saw, past: []moment{{genesis.Time, maps.Clone(bonded), founders, genesis.Rules}},
-		book: newBook(bonded), standings: map[string]*standing{}, purses: map[chain.Asset]*purse{},
+		book: newBook(bonded), standings: map[string]*standing{}, purses: map[chain.Asset]*purse{}, countsFrom: map[uint64]uint64{},
 	}
 	for p := range bonded {
 		m.standings[p.Validator] = &standing{answered: map[string]*Penalty{}, commission: commission{rate: 10 * chain.Percent, target: 10 * chain.Percent}}
@@ -122,7 +124,20 @@ func (m *Model) Release(horizon, acknowledged uint64, events []chain.Event) erro
 	return sameEvents(due, events, provider.EventPayout)
 }
 
+// Acknowledge takes a running consumer's step from one height to another. If it is long enough to hide a halt, all that
+// it passes over waits as long as its end.
+func (m *Model) Acknowledge(before, after uint64) {
+	s := &m.settings
+	if m.rules < chain.WideRules || s.RetireAfter != chain.Never || m.past[after].time <= m.past[before].time.Add(max(s.TrustPeriod, s.UnbondingPeriod/64)) {
+		return
+	}
+	for height := before + 1; height < after; height++ {
+		m.countsFrom[height] = max(m.countsFrom[height], after)
+	}
+}
+
 func (m *Model) hasUnbonded(height uint64) bool {
+	height = max(height, m.countsFrom[height])
 	if height == m.height() {
 		return false
 	}

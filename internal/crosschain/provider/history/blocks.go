@@ -110,6 +110,7 @@ func Advance(c *app.Context, limit uint64, settings *chain.Settings) uint64 {
 	dropBelow(c, updates, firstNeeded)
 	dropBelow(c, checkpoints, firstNeeded)
 	dropBelow(c, eras, height+1)
+	dropBelow(c, halts, height+1)
 	dropSeatings(c, height)
 	return height
 }

@@ -15,6 +15,7 @@ type Unbonding struct {
 	v *app.View
 	// spans are oldest first, and the newest ends at v's block.
 	spans []span
+	halts []halt
 }
 
 // A span is an era as the unbonding period sees it.
@@ -35,7 +36,7 @@ type rest struct {
 
 // UnbondingUnder returns the periods for the settings in force after v's block.
 func UnbondingUnder(v *app.View, settings *chain.Settings) Unbonding {
-	u := Unbonding{v: v}
+	u := Unbonding{v: v, halts: haltsAboveHorizon(v)}
 	for _, era := range append(Eras(v), Era{v.Height, *settings}) {
 		u.spans = append(u.spans, span{last: era.Last, interval: era.Settings.BlockInterval, period: era.Settings.UnbondingPeriod})
 	}
@@ -63,6 +64,12 @@ func (s *span) restOf(v *app.View, height uint64, block Block) rest {
 
 // End returns the time at which a block's period ends, and how many more blocks it needs.
 func (u Unbonding) End(height uint64, block Block) (_ chain.Time, blocks uint64) {
+	for _, h := range slices.Backward(u.halts) {
+		if h.After < height && height < h.Until {
+			height, block = h.Until, h.Block
+			break
+		}
+	}
 	i := slices.IndexFunc(u.spans, func(s span) bool { return s.last >= height })
 	r, interval := u.spans[i].restOf(u.v, height, block), u.spans[len(u.spans)-1].interval
 	return r.end, uint64((r.lacking + interval - 1) / interval)
