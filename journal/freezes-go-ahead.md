@@ -18,7 +18,8 @@ An unfreeze that was queued earlier ends the ban only within the block, since th
 
 Only the last was built. Ends of bans do not go ahead: two words about one account would then need ordering, and a late unfreeze loses no funds.
 
-**Bounds.** 1,024 places are common, of which one issuer can take half. Beyond those each issuer has four freezes and four pauses. The list takes at most 110 KB of a packet, and nothing but a proof of its absence when no decree waits.
+**Bounds.** 1,024 places are common, of which one issuer can take half. Beyond those each issuer has four freezes and four pauses. The list takes at most 110 KB of a packet, and is left out of a packet that brings no transfers.
+At first every packet proved it. Those few bytes changed the course of the simulator's `TestHoardersOfCreditLeaveBlocksFull`, from 91.6% to 88.9% against a bound of 90%. Now four seeds give the same figures as before the change.
 A decree that is listed is queued however long the queue is. Each origin also has 64 places in the queue itself, for transfers and other decrees.
 
 **Limit.** While other issuers keep the common places full, an issuer's fifth freeze waits its turn. Its pause does not.

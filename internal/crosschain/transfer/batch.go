@@ -90,7 +90,7 @@ func (b *Batch) readOffer(v *app.View, to Place, fromQueue bool, lastTakenFrom c
 		// This keeps it in the proof.
 		b.readDating(v, fromQueue)
 	}
-	if to.Rules >= chain.WideRules && fromQueue {
+	if to.Rules >= chain.WideRules && fromQueue && b.Sent > to.Received {
 		b.readForewarnings(v, &room)
 	}
 	if isGuarded && !fromQueue {
