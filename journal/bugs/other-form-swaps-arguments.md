@@ -31,4 +31,21 @@ Once no ledger is left on version 5, every signer could add it.
 
 An independent tester (a model) then found that `SendSeries` signs by another path. It now checks every draft before it sends the first. By reading, Go still does not look inside a proposal.
 
+**An attempt under version 7 of the rules, not kept: refuse the ambiguous bytes.** A consumer refused an operation that has a built-in one's name and another form, if its bytes also decode as the built-in one. That needs nothing of any signer, so it also covers vaults, liars and old clients.
+
+| Case | Result |
+| --- | --- |
+| The swapped `sell` | Refused, and the expected failure passed |
+| The builder's own `sell`, sent rightly by `tx call`, on real processes | Refused too. Two numbers always decode as the built-in offer |
+
+So the move to version 7 would have switched off a running ledger's operation until its builder renamed it. If that operation is `withdraw` or `cancel`, users' funds are stuck meanwhile. That is worse than the rare mistake which it prevents.
+
+These were reasoned, and not built:
+
+| Option | Why not |
+| --- | --- |
+| The builder's signers add a mark, which the ledger demands | It stops every released client of a ledger that has its own `buy` or `mint` |
+| Refuse such an application only at a new launch | The manual allows these names, and running ledgers stay exposed |
+| A built-in operation ends in a short tag, which a ledger strips only if its form is the built-in one | The most promising, since it stops no builder and needs no operation of its own. But a native ledger stays on version 6 until its builder rebuilds, and would refuse it. A tagged `pay` would also differ from the same row of a batch in a home of 0.5.0 |
+
 **Tests.** `TestSignRefusesABuiltInOperationThatTheLedgerReadsInAnotherOrder` failed before. The check also held on real processes, with a module whose `sell` takes the price first. `TestALedgerRunsNoArgumentsThatWereWrittenForAnotherForm` is expected to fail.
