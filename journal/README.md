@@ -43,6 +43,7 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 | [shifts-by-reach](shifts-by-reach.md) | A shift goes to the host that reaches more |
 | [originals-and-rollbacks](originals-and-rollbacks.md) | A record that was read or rolled back since it was written is doubted |
 | [every-start-is-doubted](every-start-is-doubted.md) | Doubting every start was built and taken out, since it stopped sound ledgers |
+| [sealed-records](sealed-records.md) | A seal shows a copy, and what cannot be watched is doubted |
 
 ### Links, and how blocks travel
 
@@ -58,6 +59,7 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 | [a-way-round-a-cut](a-way-round-a-cut.md) | A validator that cannot hear the leader takes part through one that can |
 | [catch-up-pace](catch-up-pace.md) | A node that is behind asks validators and strangers in two lanes, each with a budget of bytes |
 | [lateness-makes-no-traffic](lateness-makes-no-traffic.md) | Waits grow to fit the path, and no question follows an unanswered one |
+| [one-peer-protocol](one-peer-protocol.md) | One peer protocol |
 
 ### Overload and recovery
 
@@ -122,6 +124,8 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 | [the-provider-records-the-end](the-provider-records-the-end.md) | The provider records a retired ledger's last block, and everything else reads that record |
 | [keeping-retired-ledgers](keeping-retired-ledgers.md) | Every validator keeps every retired ledger |
 | [withholding-after-a-stall](withholding-after-a-stall.md) | How a transfer survives a block that is given up by force |
+| [freezes-go-ahead](freezes-go-ahead.md) | Freezes and pauses overtake a ledger's queue |
+| [tabs-for-neighbours](tabs-for-neighbours.md) | What a neighbour adds to a state goes on its tab |
 
 ### Clients
 
@@ -192,6 +196,7 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 | [planned-restart](planned-restart.md) | A release that changes the links needs a restart of all validators at an agreed time |
 | [changes-by-release](changes-by-release.md) | Every change of behaviour in each release, which the changelog and the steps for upgrading only summarize |
 | [old-programs-dropped](old-programs-dropped.md) | Peers of releases 0.1 and 0.2 are dropped, though their data still opens |
+| [planned-restart-from-050](planned-restart-from-050.md) | From 0.5.0 by a planned restart |
 
 ### Processor time
 

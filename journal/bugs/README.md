@@ -256,8 +256,6 @@ Each file here is listed once. Most are fixed. The manual lists those that are [
   [explorer-loses-displaced-ledger](explorer-loses-displaced-ledger.md),
   [explorer-blind-behind-nginx](explorer-blind-behind-nginx.md), [explorer-calls-retiring-retired](explorer-calls-retiring-retired.md), [explorer-counts-credit-as-funds](explorer-counts-credit-as-funds.md),
   [explorer-ignores-decimals](explorer-ignores-decimals.md), [explorer-keys-hides-down-ledger](explorer-keys-hides-down-ledger.md), [explorer-undone-shown-as-succeeded](explorer-undone-shown-as-succeeded.md)
-- **Found after release 0.5.0:**
-  [accept-names-other-ledger](accept-names-other-ledger.md), [batch-drops-memo-column](batch-drops-memo-column.md), [explorer-rows-do-not-add-up](explorer-rows-do-not-add-up.md)
 
 ## Builders' applications
 
@@ -286,8 +284,6 @@ Each file here is listed once. Most are fixed. The manual lists those that are [
   [native-handler-stops-ledger](native-handler-stops-ledger.md), [other-form-swaps-arguments](other-form-swaps-arguments.md), [slow-module-bans-slower-validator](slow-module-bans-slower-validator.md),
   [unnamed-escrow-takes-payments](unnamed-escrow-takes-payments.md), [upgrades-leak-modules](upgrades-leak-modules.md), [wide-frames-kill-nodes](wide-frames-kill-nodes.md),
   [work-overload-expires-accepted](work-overload-expires-accepted.md)
-- **Found after release 0.5.0:**
-  [item-show-fails-on-module](item-show-fails-on-module.md)
 
 ## Operating
 
@@ -378,3 +374,18 @@ Each file here is listed once. Most are fixed. The manual lists those that are [
   [flaky-receipts](flaky-receipts.md), [flaky-signing](flaky-signing.md), [flaky-simulator-seeds](flaky-simulator-seeds.md), [flaky-slow-flushes](flaky-slow-flushes.md), [flaky-succession](flaky-succession.md)
 - **What had not been tested:**
   [dead-parents-untested](dead-parents-untested.md), [never-run-on-real-systems](never-run-on-real-systems.md)
+
+## Found after release 0.5.0
+
+- [accept-names-other-ledger](accept-names-other-ledger.md)
+- [asset-show-asks-for-version-six](asset-show-asks-for-version-six.md)
+- [batch-drops-memo-column](batch-drops-memo-column.md)
+- [deleted-homes-leave-memos](deleted-homes-leave-memos.md)
+- [explorer-rows-do-not-add-up](explorer-rows-do-not-add-up.md)
+- [hidden-boot-id-skips-wait](hidden-boot-id-skips-wait.md)
+- [item-show-fails-on-module](item-show-fails-on-module.md)
+- [move-to-module-counts-as-crash](move-to-module-counts-as-crash.md)
+- [neighbour-defeats-freeze](neighbour-defeats-freeze.md)
+- [neighbour-fills-state](neighbour-fills-state.md)
+- [reflink-original-forks](reflink-original-forks.md)
+- [unlimited-stack-stops-program](unlimited-stack-stops-program.md)
