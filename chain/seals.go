@@ -128,6 +128,23 @@ func (tx *Tx) SealWork() (work uint64) {
 	return work
 }
 
+// From WideRules on, a transaction's first signature of P-256 counts as only spreadP256Work until its block has done
+// spreadUntilWork. Signatures are checked on all cores, while the rest of a block's work is for one. That makes room for
+// about 36,000 payments by passkey, which keep eight cores busy for half a second.
+const spreadP256Work, spreadUntilWork = 40, 1_500_000
+
+// SealWorkAfter is SealWork under a version of the rules, in a block that has done some work.
+func (tx *Tx) SealWorkAfter(rules uint32, done uint64) uint64 {
+	if rules >= WideRules && done < spreadUntilWork {
+		for _, seal := range tx.allSeals {
+			if !seal.isEd25519() {
+				return tx.SealWork() - P256Work + spreadP256Work
+			}
+		}
+	}
+	return tx.SealWork()
+}
+
 func (tx *Tx) allSeals(yield func(Party, *Seal) bool) {
 	for party := AsSender; tx.Seals != nil && party <= AsPayer; party++ {
 		for i := range tx.Seals[party].List {

@@ -68,7 +68,7 @@ func (x *execution) useMandates(tx decodedTx, charge uint64) {
 	// The judge has seen the budget, so this cannot fail.
 	_ = tx.mandates.ofFeePayer(tx.Tx).Pay(x.role.Context, charge)
 	app.TryProposal(x.role.Context, tx.Tx)
-	x.used.Work += tx.SealWork()
+	x.used.Work += tx.SealWorkAfter(x.head.Rules, x.used.Work)
 }
 
 // An unsettled is the failure of a transaction whose operations all succeeded.

@@ -78,7 +78,7 @@ func preview(rules Rules, state app.Reader, s Setting, tx *chain.Tx, earlier err
 		_, unauthorized := x.authority().judge(tx)
 		return nil, cmp.Or(unauthorized, refusal)
 	}
-	forecast := &Forecast{Result: x.resultOf(tx, failure), Fee: max(x.charged, head.FeeOf(tx)), Work: x.used.Work - tx.SealWork()}
+	forecast := &Forecast{Result: x.resultOf(tx, failure), Fee: max(x.charged, head.FeeOf(tx)), Work: x.used.Work - tx.SealWorkAfter(head.Rules, 0)}
 	if failure != nil {
 		forecast.Message = failure.Error()
 	}
