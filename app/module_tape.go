@@ -12,8 +12,14 @@ type Tape interface {
 	Play()
 	// Missed reports whether the real run has left some of the guess unused.
 	Missed() bool
-	// Footprints yields what each call of the real run has touched of the module's memory and code.
+	// Footprints yields what each call of the real run has used of the processor, in the form of package rewrite.
 	Footprints() iter.Seq[[]byte]
+}
+
+// A ModuleStep is the Step of an operation that a module runs.
+type ModuleStep interface {
+	// CheckFootprint is the footprint of the call that has decoded it.
+	CheckFootprint() []byte
 }
 
 // UseTape has a module's calls in a context go through a tape.

@@ -119,7 +119,7 @@ func (x *execution) runGuessed(w *moduleWindow, tx *guessedTx, yield func(decode
 	goesOn = yield(tx.decodedTx)
 	work := x.used.Work - before
 	if x.used.Txs > txs {
-		x.refundWarmCalls(tx.tape, work)
+		x.repriceCalls(tx.decodedTx, work)
 	} else {
 		x.module.refused += unpaidWorkOf(tx.decodedTx)
 	}
@@ -181,8 +181,7 @@ func (x *execution) newGuesser(reading *sync.Mutex) *guesser {
 
 // guess fills a transaction's tape, and returns the work of that.
 func (g *guesser) guess(tx decodedTx) (cost uint64) {
-	// Harbor's own operations have no code in the module.
-	if tx.err != nil || slices.ContainsFunc(tx.steps, func(step app.Step) bool { return step.DecodingWork() == 0 }) {
+	if tx.err != nil || slices.ContainsFunc(tx.steps, isHarborsOwn) {
 		return 0
 	}
 	g.changes.clear()
@@ -210,6 +209,11 @@ func (g *guesser) guess(tx decodedTx) (cost uint64) {
 		cost += diskReadWork * g.reads.count
 	}
 	return cost
+}
+
+func isHarborsOwn(step app.Step) bool {
+	_, isModules := step.(app.ModuleStep)
+	return !isModules
 }
 
 // sharedReads is one guesser's way to a draft, which even a read may change.

@@ -51,16 +51,21 @@ func (x *execution) growModuleWork() {
 	}
 }
 
-// refundWarmCalls follows a transaction that the block has taken, and that has done so much work.
-func (x *execution) refundWarmCalls(tape app.Tape, work uint64) {
+// repriceCalls follows a transaction that the block has taken, and that has done so much work.
+func (x *execution) repriceCalls(tx decodedTx, work uint64) {
 	if x.head.Rules < chain.WideRules {
 		return
 	}
 	var fuel int64
-	for footprint := range tape.Footprints() {
+	for _, step := range tx.steps {
+		if own, isModules := step.(app.ModuleStep); isModules {
+			fuel += x.module.warm.Refund(own.CheckFootprint())
+		}
+	}
+	for footprint := range tx.tape.Footprints() {
 		fuel += x.module.warm.Refund(footprint)
 	}
-	x.used.Work -= min(uint64(fuel)/rewrite.FuelPerWork, work)
+	x.used.Work = x.used.Work - work + uint64(max(int64(work)-fuel/rewrite.FuelPerWork, 0))
 }
 
 // checksNoMore reports whether the block leaves out all further transactions, unread. Without this, a leader could

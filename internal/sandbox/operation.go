@@ -145,14 +145,13 @@ func (s *step) Hint(h *app.Hints) {
 	}
 }
 
-func (s *step) Apply(c *app.Context) error {
-	tapeOf(&c.View).Note(s.checked.footprint)
-	return s.operation.apply.change(c, s.body)
-}
+// CheckFootprint implements app.ModuleStep.
+func (s *step) CheckFootprint() []byte { return s.checked.footprint }
 
-func (s *step) FirstRules() uint32   { return max(s.checked.rules, s.operation.marks.Rules) }
-func (s *step) IsVital() bool        { return s.operation.marks.IsVital }
-func (s *step) DecodingWork() uint64 { return s.checked.work }
+func (s *step) Apply(c *app.Context) error { return s.operation.apply.change(c, s.body) }
+func (s *step) FirstRules() uint32         { return max(s.checked.rules, s.operation.marks.Rules) }
+func (s *step) IsVital() bool              { return s.operation.marks.IsVital }
+func (s *step) DecodingWork() uint64       { return s.checked.work }
 
 // CheckUnder has nothing to add, since modules are newer than all rules that check less.
 func (*step) CheckUnder(uint32) error { return nil }

@@ -49,12 +49,17 @@ func (m Marks) tables() [3]table {
 	}
 }
 
-// A footprint lists the strides that have any mark. Each has its number in two bytes, and then a bit for each mark.
-const strideBytes = 2 + markStride/8
+// A footprint has the call's Floats, and then lists the strides that have any mark. Each has its number in two bytes,
+// and a bit for each mark.
+const floatsBytes, strideBytes = 8, 2 + markStride/8
 
-// TakeFootprint returns what a call owes, given the first MarkBytes of its memory. It appends the marks to footprint,
-// and clears all but those of writes.
-func (m Marks) TakeFootprint(marks, footprint []byte) (fuel int64, _ []byte) {
+// Stopped cuts a footprint to that of a call that was stopped, which may not have paid for its marks.
+func Stopped(footprint []byte) []byte { return footprint[:floatsBytes] }
+
+// TakeFootprint returns what a call owes, given the first MarkBytes of its memory. It writes a footprint over an old
+// one, and clears all marks but those of writes.
+func (m Marks) TakeFootprint(marks []byte, floats uint64, old []byte) (fuel int64, footprint []byte) {
+	footprint = binary.LittleEndian.AppendUint64(old[:0], floats)
 	for _, t := range m.tables() {
 		var count int64
 		for at := t.from; ; at += markStride {

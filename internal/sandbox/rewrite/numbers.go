@@ -11,8 +11,10 @@ func (f *function) numeric(op byte) {
 	case op >= wasm.F32Ceil && op <= wasm.F32Max, op == wasm.F32Demote:
 		// Only a NaN differs from itself.
 		f.out = f.out.Op(op).Tee(s.f32).Op(wasm.BitsOfF32).I32(nan32).Get(s.f32).Get(s.f32).Op(wasm.F32Eq, wasm.Select, wasm.F32OfBits)
+		f.countFloat()
 	case op >= wasm.F64Ceil && op <= wasm.F64Max, op == wasm.F64Promote:
 		f.out = f.out.Op(op).Tee(s.f64).Op(wasm.BitsOfF64).I64(nan64).Get(s.f64).Get(s.f64).Op(wasm.F64Eq, wasm.Select, wasm.F64OfBits)
+		f.countFloat()
 	case op == wasm.I32RemS, op == wasm.I32RemU:
 		// This is a - a/b*b. Dividing by -1 can trap where the remainder may not, and 1 leaves the same remainder.
 		a, b := s.to, s.from
@@ -29,6 +31,10 @@ func (f *function) numeric(op byte) {
 	default:
 		f.keep()
 	}
+}
+
+func (f *function) countFloat() {
+	f.out = f.out.Global(f.floats()).I64(1).Op(wasm.I64Add).SetGlobal(f.floats())
 }
 
 // choose rewrites a select of floats as one of their bits.

@@ -50,7 +50,12 @@ const (
 	Fuel    = "harbor:fuel"
 	Reserve = "harbor:reserve"
 	Stack   = "harbor:stack"
+	// Floats counts the instructions that compute a float.
+	Floats = "harbor:floats"
 )
+
+// Version changes with the code that Rewrite gives, since machine code that was compiled from another is of no use.
+const Version = 1
 
 // A guest gets its fuel in slices. Between two it yields, and looks whether it can still pay for its footprint.
 // Within one it may run a dozen times slower than its fuel says, so a slice is a sixteenth of what is left.

@@ -29,6 +29,7 @@ type global struct {
 func (w *rewriter) fuel() uint32    { return uint32(len(w.globals)) }
 func (w *rewriter) reserve() uint32 { return w.fuel() + 1 }
 func (w *rewriter) stack() uint32   { return w.fuel() + 2 }
+func (w *rewriter) floats() uint32  { return w.fuel() + 3 }
 func (w *rewriter) refuel() uint32  { return uint32(len(w.functions)) }
 
 type section struct {
@@ -155,7 +156,7 @@ func (*rewriter) memorySection(r *wasm.Reader) wasm.Code {
 }
 
 func (w *rewriter) globalSection(r *wasm.Reader) wasm.Code {
-	const added = 3
+	const added = 4
 	count := r.Count(maxGlobals, "globals")
 	out := wasm.Code{}.U32(count + added).Op(*r...)
 	for range count {
@@ -217,6 +218,7 @@ func (w *rewriter) exportSection(r *wasm.Reader) wasm.Code {
 	export(Fuel, wasm.GlobalKind, w.fuel())
 	export(Reserve, wasm.GlobalKind, w.reserve())
 	export(Stack, wasm.GlobalKind, w.stack())
+	export(Floats, wasm.GlobalKind, w.floats())
 	return wasm.Code{}.U32(count).Op(entries...)
 }
 

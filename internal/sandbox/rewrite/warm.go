@@ -7,7 +7,8 @@ import (
 )
 
 // A call pays for fetching its whole footprint. But a block's calls mostly touch the same few hundred KiB, which then
-// stay in the core's cache. From version 7 of the rules, a block gets most of that price back. See journal/modules-at-speed.md.
+// stay in the core's cache. From version 7 of the rules, a block gets most of that price back, and pays
+// more for floats. A call's own fuel stays as it was, so no transaction has another result. See journal/modules-at-speed.md.
 
 const (
 	// A warm mark still costs a sixteenth of its price, for being found and counted.
@@ -16,6 +17,8 @@ const (
 	entryFuel = 2 * FuelPerWork
 	// warmWrites is how many written cards may share the cache with the rest. Each is copied back after its call.
 	warmWrites = 256
+	// floatFuel is added for each float that a call computes. Intel's processors take some 50 ns for a subnormal one.
+	floatFuel = 64
 )
 
 // Warm is the marks that a block's calls have made, since they last outgrew a core's cache. The zero value has none.
@@ -25,11 +28,15 @@ type Warm struct {
 	counts [3]int64
 }
 
-// Refund takes a call's footprint, and returns the fuel that the call has paid for fetching what was in the cache.
-// An empty one is of a call that may have touched anything.
+// Refund takes a call's footprint, and returns how much more fuel the call has paid than its time is worth. It may be negative.
 func (w *Warm) Refund(footprint []byte) (fuel int64) {
+	return w.refundMarks(footprint[floatsBytes:]) - floatFuel*int64(binary.LittleEndian.Uint64(footprint))
+}
+
+// refundMarks takes a call without marks for one that may have touched anything.
+func (w *Warm) refundMarks(strides []byte) (fuel int64) {
 	tables, in := Marks{maxPieces}.tables(), 0
-	for entry := range slices.Chunk(footprint, strideBytes) {
+	for entry := range slices.Chunk(strides, strideBytes) {
 		stride, set := int(binary.LittleEndian.Uint16(entry)), binary.LittleEndian.Uint64(entry[2:])
 		for stride*markStride >= tables[in].to {
 			in++
@@ -41,7 +48,7 @@ func (w *Warm) Refund(footprint []byte) (fuel int64) {
 		w.counts[in] += int64(bits.OnesCount64(set &^ w.marks[stride]))
 		w.marks[stride] |= set
 	}
-	if len(footprint) == 0 || w.counts[0] > warmWrites || w.counts[1] > tables[1].cached || w.counts[2] > tables[2].cached {
+	if len(strides) == 0 || w.counts[0] > warmWrites || w.counts[1] > tables[1].cached || w.counts[2] > tables[2].cached {
 		*w = Warm{}
 		return 0
 	}

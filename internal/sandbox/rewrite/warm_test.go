@@ -16,7 +16,7 @@ func footprintOf(t *testing.T, first int, counts [3]int) (fuel int64, footprint 
 			marks[table.from+3*(first+n)] = 1
 		}
 	}
-	fuel, footprint = layout.TakeFootprint(marks, nil)
+	fuel, footprint = layout.TakeFootprint(marks, 0, nil)
 	require.Equal(t, counts[0], bytes.Count(marks, []byte{1}), "only the marks of writes are left")
 	return fuel, footprint
 }
@@ -31,7 +31,7 @@ func TestTheRefundForWarmMarksIsHarborsRules(t *testing.T) {
 	_, shifted := footprintOf(t, 40, [3]int{20, 80, 200})
 	require.EqualValues(t, (40*1500+160*300)*15/16-5000, warm.Refund(shifted))
 
-	require.Zero(t, warm.Refund(nil))
+	require.Zero(t, warm.Refund(Stopped(footprint)))
 	require.Zero(t, warm.Refund(footprint), "a stopped call may have emptied the cache")
 }
 

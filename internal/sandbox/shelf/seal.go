@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"harbor/chain"
+	"harbor/internal/sandbox/rewrite"
 )
 
 // A seal is written beside a module's machine code, once the module has passed. It has a checksum because wazero's own
@@ -17,6 +18,7 @@ import (
 type seal struct {
 	Label
 	Checksum uint32 `json:"checksum"`
+	Rewriter int    `json:"rewriter"`
 }
 
 func (s Shelf) sealPath(hash chain.Hash) string {
@@ -28,7 +30,7 @@ func (s Shelf) seal(hash chain.Hash, label Label) error {
 	if err != nil {
 		return err
 	}
-	text, err := json.Marshal(seal{label, checksum})
+	text, err := json.Marshal(seal{label, checksum, rewrite.Version})
 	return errors.Join(err, os.WriteFile(s.sealPath(hash), text, 0o600))
 }
 
@@ -40,8 +42,9 @@ func (s Shelf) unseal(hash chain.Hash) (Label, error) {
 	}
 	var sealed seal
 	checksum, err := s.checksum(hash)
-	if err = errors.Join(err, json.Unmarshal(text, &sealed)); err == nil && checksum != sealed.Checksum {
-		err = errors.New("the machine code is damaged")
+	err = errors.Join(err, json.Unmarshal(text, &sealed))
+	if err == nil && (checksum != sealed.Checksum || sealed.Rewriter != rewrite.Version) {
+		err = errors.New("the machine code is damaged, or of another release")
 	}
 	return sealed.Label, err
 }

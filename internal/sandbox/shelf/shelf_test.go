@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -100,4 +101,18 @@ func TestASweepTakesOnlyWhatWaitsUnwantedAndOldEnough(t *testing.T) {
 		_, err := s.Read(hash)
 		require.ErrorIs(t, err, want)
 	}
+}
+
+// A confined node could not replace it, and would compile the module twice at each start.
+func TestMachineCodeOfAnotherRewriterIsCompiledAgain(t *testing.T) {
+	s, hash := shelve(t, wasmtest.Application("game", 7))
+	_, err := s.Compile(t.Context(), hash, ForApproval)
+	require.NoError(t, err)
+	checksum, err := s.checksum(hash)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(s.sealPath(hash), fmt.Appendf(nil, `{"application":"game","version":7,"checksum":%d}`, checksum), 0o600))
+	require.False(t, s.AwaitCompiled(t.Context(), hash))
+	_, err = s.Compile(t.Context(), hash, Limits{})
+	require.NoError(t, err)
+	require.True(t, s.AwaitCompiled(t.Context(), hash))
 }

@@ -27,7 +27,7 @@ type Request struct {
 	Input []byte
 	Fuel  int64
 	Host  Host
-	// Footprint is set by Run, which uses its memory again. It is empty if the call was stopped.
+	// Footprint is set by Run, which uses its memory again.
 	Footprint []byte
 }
 
@@ -44,7 +44,7 @@ func (p *Program) Run(r *Request) (fuel int64, err error) {
 	copy(inbox[copy(inbox, abi.Bytes(&r.Header)):], r.Input)
 	i.host, i.arguments = r.Host, [...]uint64{uint64(r.Entry), uint64(r.Index), uint64(len(r.Input))}
 	err = i.entry.CallWithStack(i, i.arguments[:])
-	r.Footprint = i.payForFootprint(p.marks, r.Footprint[:0])
+	r.Footprint = i.payForFootprint(p.marks, r.Footprint)
 	if err != nil {
 		err = i.explain(err)
 	}
@@ -59,7 +59,7 @@ func (p *Program) Run(r *Request) (fuel int64, err error) {
 		err = &Trap{IsOutOfFuel: true, Reason: outOfFuel}
 	}
 	if err != nil {
-		r.Footprint = r.Footprint[:0]
+		r.Footprint = rewrite.Stopped(r.Footprint)
 	}
 	return max(fuel, 0), err
 }
@@ -74,6 +74,7 @@ type instance struct {
 	marks, cards, memory []byte
 	variables            []api.MutableGlobal
 	fuel, reserve, stack api.MutableGlobal
+	floats               api.MutableGlobal
 	isStarting           bool
 
 	// The rest belongs to one call.
@@ -107,7 +108,7 @@ func (p *Program) instantiate() (*instance, error) {
 	for _, name := range p.variables {
 		i.variables = append(i.variables, global(name))
 	}
-	i.fuel, i.reserve, i.stack = global(rewrite.Fuel), global(rewrite.Reserve), global(rewrite.Stack)
+	i.fuel, i.reserve, i.stack, i.floats = global(rewrite.Fuel), global(rewrite.Reserve), global(rewrite.Stack), global(rewrite.Floats)
 	return i, nil
 }
 
@@ -117,6 +118,7 @@ func (i *instance) prepare(fuel int64) {
 	i.fuel.Set(uint64(first))
 	i.reserve.Set(uint64(fuel - first))
 	i.stack.Set(rewrite.StackRoom)
+	i.floats.Set(0)
 	i.transcript.clear()
 	if i.clock, i.printed, i.unfetched, i.stop = clockOfCalls, i.printed[:0], nil, nil; i.isStarting {
 		i.clock = 0
@@ -127,7 +129,7 @@ func (i *instance) fuelLeft() int64 { return int64(i.fuel.Get() + i.reserve.Get(
 
 // payForFootprint follows each call. The guest only looks whether it could pay.
 func (i *instance) payForFootprint(layout rewrite.Marks, footprint []byte) []byte {
-	fuel, footprint := layout.TakeFootprint(i.marks, footprint)
+	fuel, footprint := layout.TakeFootprint(i.marks, i.floats.Get(), footprint)
 	i.fuel.Set(i.fuel.Get() - uint64(fuel))
 	return footprint
 }

@@ -22,7 +22,7 @@ import (
 // Each module in this file is written to get the most time out of its fuel.
 
 const (
-	i64DivU, f64FromI64, i64FromF64 = 0x80, 0xba, 0xb1
+	i64DivU, f64FromI64, i64FromF64, f64Mul = 0x80, 0xba, 0xb1, 0xa2
 	// heap is above the inbox, and firstHelper is the index of the first function after the two that are exported.
 	heap, firstHelper = 2 << 20, 4
 	// These are the locals of the exported functions. The first three are i32.
@@ -152,6 +152,7 @@ var slowest = []struct {
 	{"roots", func() []byte { return chained(float(1e300), fraction, code{wasm.F64Sqrt}) }},
 	{"conversions", func() []byte { return chained(float(1e19), fraction, code{i64FromF64, f64FromI64}) }},
 	{"subnormals", func() []byte { return chained(float(1e-310), fraction, float(1.0000001).Op(wasm.F64Div)) }},
+	{"subnormal products", func() []byte { return chained(float(1e-310), fraction, float(1.0000001).Op(f64Mul)) }},
 }
 
 // BenchmarkSlowest reports how long each module can make a transaction's fuel last.
@@ -197,7 +198,7 @@ func BenchmarkSlowestWarm(b *testing.B) {
 				require.NoError(b, err)
 				paid += someFuel - left - warm.Refund(r.Footprint)
 			}
-			b.ReportMetric(b.Elapsed().Seconds()*1e3*someFuel/float64(paid), "mean-ms")
+			b.ReportMetric(b.Elapsed().Seconds()*1e6*rewrite.FuelPerWork/float64(paid), "µs/block-work")
 			require.NoError(b, p.Close())
 		})
 	}
@@ -210,6 +211,9 @@ func timeFuel(b *testing.B, module []byte, limit int64) {
 	p, err := Start(module, Options{})
 	require.NoError(b, err)
 	var took []time.Duration
+	var total time.Duration
+	var counted int64
+	var warm rewrite.Warm
 	other := make([]byte, 128<<20)
 	for b.Loop() {
 		for at := 0; at < len(other); at += 64 {
@@ -218,17 +222,19 @@ func timeFuel(b *testing.B, module []byte, limit int64) {
 		began := time.Now()
 		for call, fuel := 0, int64(someFuel); fuel > 0; call++ {
 			var left int64
-			given := min(fuel, limit)
-			left, err = p.Run(&Request{Entry: abi.Entry(call % regions * regionBytes), Fuel: given, Host: silent})
-			fuel -= given - left
+			r := &Request{Entry: abi.Entry(call % regions * regionBytes), Fuel: min(fuel, limit), Host: silent}
+			left, err = p.Run(r)
+			fuel, counted = fuel-(r.Fuel-left), counted+r.Fuel-left-warm.Refund(r.Footprint)
 		}
 		took = append(took, time.Since(began))
+		total += took[len(took)-1]
 		require.ErrorContains(b, err, outOfFuel)
 	}
 	slices.Sort(took)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(took[len(took)/2].Seconds()*1e3, "median-ms")
 	b.ReportMetric(took[len(took)-1].Seconds()*1e3, "most-ms")
+	b.ReportMetric(total.Seconds()*1e6*rewrite.FuelPerWork/float64(counted), "µs/block-work")
 	require.NoError(b, p.Close())
 }
 
@@ -269,6 +275,23 @@ func TestThePricesOfAFootprintAndOfACallOfTheHostAreHarborsRules(t *testing.T) {
 			left, err := p.Run(&Request{Fuel: someFuel, Host: silent})
 			require.NoError(t, errors.Join(err, p.Close()))
 			assert.Equal(t, price, someFuel-left, "%d steps", steps)
+		}
+	}
+}
+
+func TestABlockPaysMoreForFloatsOnBothEnginesEvenIfTheCallIsStopped(t *testing.T) {
+	products := float(1).Op(bytes.Repeat(float(1).Op(f64Mul), 100)...).Op(wasm.Drop)
+	for _, end := range []code{nil, {wasm.Unreachable}} {
+		for _, interpret := range []bool{false, true} {
+			p, err := Start(crafted(products, slices.Concat(products, end)), Options{Interpret: interpret})
+			require.NoError(t, err)
+			for range 2 {
+				r := &Request{Fuel: someFuel}
+				_, err = p.Run(r)
+				require.Equal(t, end != nil, err != nil)
+				require.EqualValues(t, -100*64, new(rewrite.Warm).Refund(r.Footprint))
+			}
+			require.NoError(t, p.Close())
 		}
 	}
 }

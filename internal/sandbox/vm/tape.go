@@ -78,14 +78,6 @@ func (t *Tape) Footprints() iter.Seq[[]byte] {
 	}
 }
 
-// Note takes the footprint of a call that the transaction pays for.
-func (t *Tape) Note(footprint []byte) {
-	if t != nil && !t.isRecording {
-		t.footprints = append(t.footprints, footprint...)
-		t.ends = append(t.ends, len(t.footprints))
-	}
-}
-
 // Run is p.Run, in all but its time.
 func (t *Tape) Run(p *Program, r *Request) (fuel int64, err error) {
 	switch {
@@ -99,7 +91,8 @@ func (t *Tape) Run(p *Program, r *Request) (fuel int64, err error) {
 	default:
 		fuel, err = p.Run(r)
 	}
-	t.Note(r.Footprint)
+	t.footprints = append(t.footprints, r.Footprint...)
+	t.ends = append(t.ends, len(t.footprints))
 	return fuel, err
 }
 
