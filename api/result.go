@@ -80,6 +80,16 @@ func VerifyCompactReceipts(m *harborv1.Receipts, header *chain.Header) ([]chain.
 	return results, nil
 }
 
+// CheckCompactReceipts is VerifyCompactReceipts for a caller that decodes the results itself, and keeps no proofs.
+func CheckCompactReceipts(m *harborv1.Receipts, header *chain.Header) error {
+	var f fields
+	joint := f.hashes("joint_proof", m.GetJointProof(), int(header.TxCount))
+	if f.err != nil {
+		return f.err
+	}
+	return header.CheckJointly(m.GetIndexes(), m.GetEncodedResults(), joint)
+}
+
 // ParseProvenResult reads a result and its proof.
 func ParseProvenResult(m *harborv1.ProvenResult) (*chain.ProvenResult, error) {
 	var f fields

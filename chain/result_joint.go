@@ -44,15 +44,31 @@ func (b branch) noteSibling(sibling Hash) {
 // VerifyJointly checks that encoded results are those at their indexes under a header, and hashes
 // each node of the tree once. It returns the proof that Prove would give for each.
 func (h *Header) VerifyJointly(indexes []uint32, encoded [][]byte, proof []Hash) ([][]Hash, error) {
+	return h.verifyJointly(indexes, encoded, proof, true)
+}
+
+// CheckJointly is VerifyJointly for a caller that keeps no proofs, which are most of its cost.
+func (h *Header) CheckJointly(indexes []uint32, encoded [][]byte, proof []Hash) error {
+	_, err := h.verifyJointly(indexes, encoded, proof, false)
+	return err
+}
+
+func (h *Header) verifyJointly(indexes []uint32, encoded [][]byte, proof []Hash, provesEach bool) (proofs [][]Hash, _ error) {
 	if len(indexes) == 0 || len(indexes) != len(encoded) || len(indexes)-1 > int(h.TxCount) {
 		return nil, errFalseResults
 	}
-	proofs, known := make([][]Hash, len(indexes)), make([]branch, len(indexes))
+	known := make([]branch, len(indexes))
+	if provesEach {
+		proofs = make([][]Hash, len(indexes))
+	}
 	for i, index := range indexes {
 		if index > h.TxCount || i > 0 && index <= indexes[i-1] {
 			return nil, errFalseResults
 		}
-		proofs[i], known[i] = make([]Hash, 0, bits.Len32(h.TxCount)), branch{index, HashResult(encoded[i]), proofs[i : i+1]}
+		known[i] = branch{index: index, hash: HashResult(encoded[i])}
+		if provesEach {
+			proofs[i], known[i].proofs = make([]Hash, 0, bits.Len32(h.TxCount)), proofs[i:i+1]
+		}
 	}
 	for last := h.TxCount; last > 0; last /= 2 {
 		parents := known[:0]

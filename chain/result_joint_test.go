@@ -21,6 +21,7 @@ func TestJointProofOfEverySubsetGivesEachResultsOwnProofAndTakesNoChange(t *test
 		refused := func(indexes []uint32, encoded [][]byte, proof []chain.Hash) {
 			_, err := header.VerifyJointly(indexes, encoded, proof)
 			require.Error(t, err, "%d results, of which %v", count, indexes)
+			require.Error(t, header.CheckJointly(indexes, encoded, proof))
 		}
 		refused(nil, nil, nil)
 		for subset := 1; subset < 1<<count; subset++ {
@@ -36,6 +37,7 @@ func TestJointProofOfEverySubsetGivesEachResultsOwnProofAndTakesNoChange(t *test
 			proofs, err := header.VerifyJointly(indexes, encoded, proof)
 			require.NoError(t, err)
 			require.Equal(t, own, proofs)
+			require.NoError(t, header.CheckJointly(indexes, encoded, proof))
 
 			refused(indexes, encoded, append(slices.Clone(proof), chain.Hash{}))
 			refused(indexes, encoded[1:], proof)

@@ -207,6 +207,8 @@ func (s *Sender) nextRequest(lane *lane) (message *harborv1.WatchRequest, more b
 		message.HeartbeatMs, message.Compact = uint32(heartbeat.Milliseconds()), true
 	}
 	sent, rest, now := request{since: lane.queued.since}, lane.queued.flights, time.Now()
+	most := min(len(rest), api.MaxBatch)
+	sent.flights, message.Transactions = make([]ticket, 0, most), make([][]byte, 0, most)
 	for size := 0; len(rest) > 0 && len(sent.flights) < api.MaxBatch && size < api.MaxRequestBytes/2 && lane.window.hasRoom(); rest = rest[1:] {
 		if f := rest[0].flight; f.ticket == rest[0].number {
 			backlog := now.Sub(f.started) > backlogAfter
@@ -238,7 +240,11 @@ func (s *Sender) read(ctx context.Context, lane *lane, n *nodes.Node, progress *
 		if err != nil {
 			return err
 		}
-		believed, err := s.ledger.believeResults(header, group)
+		believe := s.ledger.believeResults
+		if s.options.NoProofs {
+			believe = s.ledger.believeBareResults
+		}
+		believed, err := believe(header, group)
 		if err != nil {
 			return err
 		}

@@ -49,9 +49,16 @@ const alreadyDoneAdvice = "failed as already_done: it has succeeded with another
 func (r *Receipt) isAlreadyDone() bool { return r.Failure == app.FailureCode(app.ErrAlreadyDone) }
 
 func (l *Ledger) newReceipt(header *Header, result *chain.ProvenResult) *Receipt {
-	return &Receipt{
+	receipt := l.receiptOf(header, result)
+	receipt.Events = append([]chain.Event{}, result.Events...)
+	return &receipt
+}
+
+// receiptOf shares the result's events.
+func (l *Ledger) receiptOf(header *Header, result *chain.ProvenResult) Receipt {
+	return Receipt{
 		ID: result.Tx, Ledger: l.name, Height: header.Header.Height, Time: header.Header.Time,
-		Status: api.SavedStatus(result.Failure), Failure: result.Failure, Events: append([]chain.Event{}, result.Events...),
+		Status: api.SavedStatus(result.Failure), Failure: result.Failure, Events: result.Events,
 		Index: result.Index, Proof: result.Proof,
 		Header: &header.Header, Certificate: &header.Certificate, Signers: header.Signers,
 	}
@@ -109,6 +116,31 @@ func (l *Ledger) believeResults(header *Header, group *harborv1.Receipts) ([]*Re
 	}
 	for i := range results {
 		receipts = append(receipts, l.newReceipt(header, &results[i]))
+	}
+	return receipts, nil
+}
+
+var resultCodec = codec.For[chain.Result]()
+
+// believeBareResults is believeResults for SenderOptions.NoProofs.
+func (l *Ledger) believeBareResults(header *Header, group *harborv1.Receipts) ([]*Receipt, error) {
+	if len(group.Results) > 0 {
+		return l.believeResults(header, group)
+	}
+	err := api.CheckCompactReceipts(group, &header.Header)
+	if err == nil && group.Indexes[len(group.Indexes)-1] == header.Header.TxCount {
+		err = errNoSuchIndex
+	}
+	if err != nil {
+		return nil, fmt.Errorf("it sent a false receipt: %w", err)
+	}
+	receipts, result := make([]*Receipt, len(group.Indexes)), new(chain.ProvenResult)
+	for i, index := range group.Indexes {
+		*result = chain.ProvenResult{Index: index}
+		if err := resultCodec.DecodeInto(group.EncodedResults[i], &result.Result); err != nil {
+			return nil, fmt.Errorf("it sent a false receipt: %w", err)
+		}
+		receipts[i] = new(l.receiptOf(header, result))
 	}
 	return receipts, nil
 }

@@ -48,6 +48,9 @@ type SenderOptions struct {
 	// Unchecked reports a success without the proof that no takeover has undone it. That saves a block or two for transactions
 	// that this process has not just signed. Turn it on only if you call Ledger.CheckKept yourself. See journal/bugs/sender-calls-undone-payment-saved.md.
 	Unchecked bool
+	// NoProofs verifies each receipt as always, but may leave out its Proof, so that it convinces nobody else. That saves a fifth
+	// of what a fast load allocates. Turn it on if you keep no receipts. See journal/a-cheap-load.md.
+	NoProofs bool
 }
 
 // A Sender has many transactions in flight, over one stream to each entry node. It sends the same

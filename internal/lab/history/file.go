@@ -26,6 +26,7 @@ type Writer struct {
 	mutex sync.Mutex
 	file  *os.File
 	open  map[chain.Domain]*Batch
+	frame []byte
 	seed  uint64
 	err   error
 }
@@ -73,12 +74,12 @@ func (w *Writer) add(domain chain.Domain, record func(*Batch)) {
 }
 
 func (w *Writer) flush(batch *Batch) {
-	frame := codec.Append(make([]byte, 4, 32*batch.size()), batch)
-	binary.BigEndian.PutUint32(frame, uint32(len(frame)-4))
+	w.frame = codec.Append(append(w.frame[:0], 0, 0, 0, 0), batch)
+	binary.BigEndian.PutUint32(w.frame, uint32(len(w.frame)-4))
 	if w.err == nil {
-		_, w.err = w.file.Write(frame)
+		_, w.err = w.file.Write(w.frame)
 	}
-	delete(w.open, batch.Domain)
+	batch.Txs, batch.Blocks, batch.Reads = batch.Txs[:0], batch.Blocks[:0], batch.Reads[:0]
 }
 
 // Close writes what is left, and reports the first write that failed.

@@ -81,7 +81,7 @@ func (d *driver) newCarrier() carrier {
 	if d.run.config.SingleCalls {
 		return newCallers(d)
 	}
-	return d.target.Ledger.NewSender(client.SenderOptions{Persist: !d.run.config.Impatient, Refused: d.countRefusal, Unchecked: true})
+	return d.target.Ledger.NewSender(client.SenderOptions{Persist: !d.run.config.Impatient, Refused: d.countRefusal, Unchecked: true, NoProofs: true})
 }
 
 // send hands flights to the client, which are in the order of the plan.
@@ -114,7 +114,7 @@ func (d *driver) countRefusal(refusal *client.Refusal) {
 // conclude records a transaction's outcome.
 func (d *driver) conclude(f *flight, receipt *client.Receipt, err error) {
 	now := time.Now()
-	record, wait, failure := history.Tx{Key: history.KeyOf(f.tx.ID), Outcome: outcomeOf(receipt, err)}, figures.Endless, ""
+	record, wait, failure := history.Tx{Key: history.KeyOf(f.id), Outcome: outcomeOf(receipt, err)}, figures.Endless, ""
 	d.mutex.Lock()
 	if receipt != nil {
 		record.Height, record.Index, failure = receipt.Height, receipt.Index, receipt.Failure
@@ -123,11 +123,11 @@ func (d *driver) conclude(f *flight, receipt *client.Receipt, err error) {
 		if receipt.Succeeded() {
 			d.follow(f, receipt.Header)
 		}
-		d.sample(f.tx.ID, now)
+		d.sample(f.id, now)
 	}
 	d.figures.AddWait(chain.TimeOf(f.planned), wait, failure)
 	d.mutex.Unlock()
-	if receipt != nil {
+	if receipt != nil && d.run.config.Transfers > 0 {
 		d.timeTransfer(f, receipt)
 	}
 	d.run.config.History.Tx(d.target.Ledger.Domain(), record)

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,17 +116,22 @@ func TestEachMixUsesItsApplicationAndMostlySucceeds(t *testing.T) {
 
 func TestATestKeysTransactionIsTheUsualOneWithAnotherValidSignature(t *testing.T) {
 	accounts, network := testAccounts(300), chain.Hash{7}
-	var txs []*chain.Tx
+	var orders []order
 	for i := range accounts.Len() {
-		body := chain.TxBody{Guard: chain.Guard{Expiry: 1000, Salt: uint32(i)}, Operations: []chain.Operation{payments.Pay.With(payments.Payment{Amount: 1})}}
-		usual, err := chain.SignTx(network, accounts.derive(i), body)
-		require.NoError(t, err)
-		quick, err := accounts.At(i).key.signTx(network, body)
+		// The memos outgrow the room that was made for all.
+		orders = append(orders, order{accounts.At(i), chain.TxBody{
+			Guard: chain.Guard{Expiry: 1000, Salt: uint32(i)}, Memo: strings.Repeat("m", i%100), Operations: []chain.Operation{payments.Pay.With(payments.Payment{Amount: 1})},
+		}})
+	}
+	txs, err := signQuickly(network, orders)
+	require.NoError(t, err)
+	for i, quick := range txs {
+		usual, err := chain.SignTx(network, accounts.derive(i), orders[i].body)
 		require.NoError(t, err)
 		require.Equal(t, usual.ID, quick.ID)
+		require.Equal(t, usual.Body(), quick.Body())
 		digest := usual.Digest(chain.AsSender)
 		require.True(t, ed25519.Verify(usual.Signer.Key[:], digest[:], quick.Raw[len(usual.Body()):]))
-		txs = append(txs, quick)
 	}
 	require.Empty(t, chain.VerifyTxs(txs))
 }

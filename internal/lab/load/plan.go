@@ -24,7 +24,9 @@ const (
 
 // A flight is one planned transaction.
 type flight struct {
-	tx      *chain.Tx
+	tx *chain.Tx
+	// id spares a look at tx, which has left the cache by the time of its receipt.
+	id      chain.TxID
 	planned time.Time
 	entry   int
 	next    story
@@ -71,29 +73,34 @@ func (d *driver) sign(l lane, signed chan<- []flight) {
 	choices, fresh := newDraw(rng, d.target.Accounts, config.Validators), mixOf(d.target.Terms.Application, config.Validators)
 	choices.Traffic = config.Traffic
 	var run []flight
+	var orders []order
 	for number := l.first; ; number += l.stride {
 		planned := config.Start.Add(config.plannedAt(number, d.target.Rate))
 		isOver := !planned.Before(d.run.endTime())
 		if len(run) > 0 && (isOver || planned.Sub(run[0].planned) >= longestRun) {
+			txs, err := d.signAll(orders)
+			if err != nil {
+				panic("load: a mix made a transaction that does not parse: " + err.Error())
+			}
+			for i, tx := range txs {
+				run[i].tx, run[i].id = tx, tx.ID
+			}
 			select {
 			case signed <- run:
 			case <-d.run.ctx.Done():
 				return
 			}
-			run = make([]flight, 0, len(run)+1)
+			run, orders = make([]flight, 0, len(run)+1), orders[:0]
 		}
 		if isOver {
 			return
 		}
 		act := d.nextAct(choices, fresh)
-		tx, err := d.signAs(act.sender, chain.TxBody{
+		orders = append(orders, order{act.sender, chain.TxBody{
 			Ledger: ledger, MaxFee: d.target.Terms.Fee, Operations: []chain.Operation{act.operation},
 			Guard: chain.Guard{Expiry: chain.TimeOf(planned.Add(config.Lifetime)), Salt: rng.Uint32()},
-		})
-		if err != nil {
-			panic("load: a mix made a transaction that does not parse: " + err.Error())
-		}
-		run = append(run, flight{tx, planned, d.entries.draw(rng), act.next, act.movesStake})
+		}})
+		run = append(run, flight{planned: planned, entry: d.entries.draw(rng), next: act.next, movesStake: act.movesStake})
 	}
 }
 

@@ -111,13 +111,21 @@ func (c *Config) enrolOn(ctx context.Context, target *Target, keyrings map[chain
 	return nil
 }
 
-// signAs signs a body as the load's configuration says.
+// signAll signs as the load's configuration says.
+func (d *driver) signAll(orders []order) (txs []*chain.Tx, err error) {
+	if d.run.config.Signers == "" && d.target.Accounts.areDisposable {
+		return signQuickly(d.target.Ledger.Domain().Network, orders)
+	}
+	txs = make([]*chain.Tx, len(orders))
+	for i := 0; i < len(orders) && err == nil; i++ {
+		txs[i], err = d.signAs(orders[i].sender, orders[i].body)
+	}
+	return txs, err
+}
+
 func (d *driver) signAs(sender *Account, body chain.TxBody) (*chain.Tx, error) {
 	r, accounts, domain := d.run, d.target.Accounts, d.target.Ledger.Domain()
-	switch {
-	case r.config.Signers == "" && accounts.areDisposable:
-		return sender.key.signTx(domain.Network, body)
-	case r.config.Signers == "":
+	if r.config.Signers == "" {
 		return chain.SignTx(domain.Network, accounts.derive(sender.index), body)
 	}
 	tx, err := chain.NewTx(domain.Network, chain.AccountSigner(sender.Address), body)

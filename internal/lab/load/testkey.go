@@ -3,12 +3,14 @@ package load
 import (
 	"crypto/sha512"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"harbor/chain"
+	"harbor/codec"
 )
 
 // A testKey signs in a twentieth of the usual time, with nonces from a table. Its signatures are valid, and cost a node
@@ -57,13 +59,29 @@ func (k *testKey) sign(digest chain.Hash) (signature chain.Signature) {
 	return signature
 }
 
-// signTx is chain.SignTx.
-func (k *testKey) signTx(network chain.Hash, body chain.TxBody) (*chain.Tx, error) {
-	tx, err := chain.NewTx(network, chain.Signer{Scheme: chain.SchemeEd25519, Key: k.public}, body)
-	if err != nil {
-		return nil, err
+// An order is a transaction that is still to be signed.
+type order struct {
+	sender *Account
+	body   chain.TxBody
+}
+
+var bodyCodec = codec.For[chain.TxBody]()
+
+// signQuickly is chain.SignTx for many. They are hashed together, and share their memory.
+func signQuickly(network chain.Hash, orders []order) ([]*chain.Tx, error) {
+	const usualBytes = 160
+	raws, space := make([][]byte, len(orders)), make([]byte, 0, usualBytes*len(orders))
+	for i := range orders {
+		body := &orders[i].body
+		body.Version, body.Guard.Scheme = chain.FormatVersion, chain.SchemeExpiry
+		body.Signer = chain.Signer{Scheme: chain.SchemeEd25519, Key: orders[i].sender.key.public}
+		raw := append(bodyCodec.Append(space, body), make([]byte, len(chain.Signature{}))...)
+		raws[i], space = slices.Clip(raw), raw[len(raw):]
 	}
-	signature := k.sign(tx.Digest(chain.AsSender))
-	copy(tx.Raw[len(tx.Raw)-len(signature):], signature[:])
-	return tx, nil
+	txs, err := chain.ParseTxs(network, raws)
+	for i, tx := range txs {
+		signature := orders[i].sender.key.sign(tx.Digest(chain.AsSender))
+		copy(tx.Raw[len(tx.Raw)-len(signature):], signature[:])
+	}
+	return txs, err
 }
