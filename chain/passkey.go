@@ -3,9 +3,10 @@ package chain
 import (
 	"bytes"
 	"crypto/elliptic"
-	"crypto/sha256"
 	"encoding/base64"
 	"slices"
+
+	"harbor/internal/shorthash"
 )
 
 // An Assertion is what WebAuthn has a passkey sign: its authenticatorData, and the browser's clientDataJSON.
@@ -49,7 +50,7 @@ func (a *Assertion) suits(key AccountKey) bool {
 	_, rest, _ := bytes.Cut(a.Client, []byte(`,"origin":"`))
 	origin, _, _ := bytes.Cut(rest, []byte(`"`))
 	// JSON allows a slash to be escaped.
-	return a.has(userVerified) && sha256.Sum256(bytes.ReplaceAll(origin, []byte(`\/`), []byte("/"))) == Hash(key[compressedBytes:])
+	return a.has(userVerified) && shorthash.Sum(bytes.ReplaceAll(origin, []byte(`\/`), []byte("/"))) == Hash(key[compressedBytes:])
 }
 
 // PointOf returns the uncompressed point of a bound passkey, and any other key as it is.

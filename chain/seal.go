@@ -4,9 +4,10 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
-	"crypto/sha256"
 	"math/big"
 	"slices"
+
+	"harbor/internal/shorthash"
 )
 
 // An AccountKey is a public key that signs transactions: 32 bytes of Ed25519, or 65 of P-256. Those are an
@@ -24,7 +25,7 @@ func AddressOf(key AccountKey) Address {
 	if len(key) == len(PublicKey{}) {
 		return PublicKey(key).Address()
 	}
-	digest := sha256.Sum256(append([]byte{p256Tag}, key...))
+	digest := shorthash.Sum(append([]byte{p256Tag}, key...))
 	return Address(digest[:])
 }
 
@@ -48,10 +49,10 @@ func (s *Seal) Verify(digest Hash) bool {
 	case s.isEd25519():
 		return a == nil && PublicKey(s.Key).Verify(digest, s.Signature)
 	case a == nil:
-		return VerifyP256(s.Key, sha256.Sum256(digest[:]), s.Signature[:])
+		return VerifyP256(s.Key, shorthash.Sum(digest[:]), s.Signature[:])
 	default:
-		client := sha256.Sum256(a.Client)
-		return a.isOf(digest) && a.suits(s.Key) && VerifyP256(PointOf(s.Key), sha256.Sum256(slices.Concat(a.Authenticator, client[:])), s.Signature[:])
+		client := shorthash.Sum(a.Client)
+		return a.isOf(digest) && a.suits(s.Key) && VerifyP256(PointOf(s.Key), shorthash.Sum(slices.Concat(a.Authenticator, client[:])), s.Signature[:])
 	}
 }
 

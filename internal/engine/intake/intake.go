@@ -9,6 +9,7 @@
 package intake
 
 import (
+	"slices"
 	"time"
 
 	"harbor/chain"
@@ -34,6 +35,8 @@ const (
 	offersFloor = 32 << 20 / chain.MaxValidators
 	// offerHeights is how long an offer is kept. Whoever made it sends it elsewhere once its block has passed.
 	offerHeights = 4
+	// salvagedAtOnce transactions take about 5 ms.
+	salvagedAtOnce = 4096
 )
 
 // Config is what the Pools work with.
@@ -122,7 +125,11 @@ func (in *Pools) add(pool *mempool.Pool, candidates []verify.Candidate, owner fu
 	entries, standing := make([]*mempool.Entry, 0, len(candidates)), make([]*verify.Candidate, 0, len(candidates))
 	for i := range candidates {
 		if c := &candidates[i]; c.Stands() {
-			entry := new(model)
+			entry := c.Entry
+			if entry == nil {
+				entry = new(mempool.Entry)
+			}
+			*entry = model
 			entry.Tx, entry.Owner, entry.Unfunded, entry.Backlog, entry.Pledge = c.Tx, owner(c.Tx), c.Unfunded, c.Backlog, c.Pledge
 			entries, standing = append(entries, entry), append(standing, c)
 		}
@@ -163,24 +170,30 @@ func (in *Pools) OnForward(h *height.Height, p *peerset.Peer, m *wire.Forward) {
 }
 
 func (in *Pools) onChecked(a *verify.Arrival) {
-	if a.Forged {
+	switch {
+	case a.From == nil:
+		in.add(a.Pool, a.Candidates, a.Owner, mempool.Entry{Salvaged: true})
+	case a.Forged:
 		in.Peers.Drop(a.From, in.Uptime())
-		return
+	default:
+		useful := in.add(a.Pool, a.Candidates, a.Owner, mempool.Entry{Origin: a.Origin})
+		in.Peers.Refund(a.From, peerset.CostOfCopy*time.Duration(useful))
 	}
-	in.Peers.Refund(a.From, peerset.CostOfCopy*time.Duration(in.add(a.Pool, a.Candidates, a.Owner, mempool.Entry{Origin: a.Origin})))
 }
 
 // Salvage keeps those checked transactions of the round's block, which is being skipped, that the next could hold.
 // They are ready for its leader, and are not checked again in it.
 func (in *Pools) Salvage(h *height.Height) {
 	txs, owner := h.Round.Block.Run().CheckedTxs(), ownedBy(h, h.Schedule.Leader(h.Round.Round))
-	candidates, sieve := make([]verify.Candidate, len(txs)), in.OpenSieve()
+	// A usual block is ready for the next leader at once. The rest of a large one would hold up the votes of the new round.
+	first := min(len(txs), salvagedAtOnce)
+	candidates, sieve := verify.CandidatesOf(txs[:first]), in.OpenSieve()
 	defer sieve.Gate.Close()
-	for i, tx := range txs {
-		candidates[i].Tx = tx
-	}
 	sieve.Sift(candidates, in.Offers, owner)
 	in.add(in.Offers, candidates, owner, mempool.Entry{Salvaged: true})
+	for some := range slices.Chunk(txs[first:], 2*salvagedAtOnce) {
+		in.Checker.Salvage(some, in.Offers, owner)
+	}
 }
 
 // SweepClients drops what no block will hold any more. It returns the bytes that were saved, and the longest wait among them.

@@ -36,11 +36,8 @@ func (in *Pools) poolRecalled() {
 		return
 	}
 	in.recallsFrom = in.head.NextTurn() + 1
-	candidates, sieve := make([]verify.Candidate, len(txs)), in.OpenSieve()
+	candidates, sieve := verify.CandidatesOf(txs), in.OpenSieve()
 	defer sieve.Gate.Close()
-	for i, tx := range txs {
-		candidates[i].Tx = tx
-	}
 	sieve.Origin, sieve.IsRecall = mempool.AdoptedFromMember, true
 	sieve.Sift(candidates, in.Clients, SenderOf)
 	in.Admit(candidates, sieve.Origin, nil)

@@ -12,7 +12,7 @@ func (p *Pool) judge(e *Entry, final Ledger) (isReady bool, err error) {
 	if e.After == nil || final.Saved(*e.After) {
 		return true, nil
 	}
-	if before := p.byID.get(e.After); before != nil {
+	if before := p.byID.Get(e.After); before != nil {
 		return before.place != 0 && !e.Unfunded, nil
 	}
 	if e.After.Expiry() <= final.Time || p.orphans[*e.After] {
@@ -34,7 +34,7 @@ func (p *Pool) park(e *Entry) error {
 		}
 		parked.entries[0], parked.entries = nil, parked.entries[1:]
 	}
-	p.byID.add(e)
+	p.file(e)
 	p.waiting[*e.After] = append(p.waiting[*e.After], e)
 	parked.entries, e.parked = append(parked.entries, e), true
 	parked.count(e, +1)
@@ -94,7 +94,7 @@ func (p *Pool) predecessorOf(e *Entry) *Entry {
 	if e.After == nil {
 		return nil
 	}
-	return p.byID.get(e.After)
+	return p.byID.Get(e.After)
 }
 
 // orphans are transactions that can never be saved, though they have not expired. Remembering them

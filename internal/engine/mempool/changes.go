@@ -57,6 +57,8 @@ func (p *Pool) TakeChanges(whole bool) Changes {
 	} else {
 		changes.Added = TxsOf(slices.DeleteFunc(d.added, (*Entry).Gone))
 	}
+	clear(d.added)
+	p.diary.added = d.added[:0]
 	return changes
 }
 

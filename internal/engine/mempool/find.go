@@ -19,7 +19,7 @@ func (p *Pool) Find(id chain.TxID) *chain.Tx {
 }
 
 func (p *Pool) find(id *chain.TxID) *chain.Tx {
-	if e := p.byID.get(id); e != nil {
+	if e := p.byID.Get(id); e != nil {
 		return e.Tx
 	}
 	return p.recalled.byID[*id]
@@ -36,13 +36,23 @@ func (p *Pool) Holds(tx *chain.Tx) bool {
 func (p *Pool) FindHeld(txs []*chain.Tx, held []bool) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	if p.byID.live+len(p.recalled.byID) == 0 {
+	if p.count+len(p.recalled.byID) == 0 {
 		return
 	}
-	p.byID.prefetch(txs)
+	p.byID.Prefetch(len(txs), func(i int) *chain.TxID { return &txs[i].ID })
+	var own [AtOnce][]byte
 	for i, tx := range txs {
-		if own := p.find(&tx.ID); own != nil && bytes.Equal(own.Raw, tx.Raw) {
-			held[i] = true
+		if found := p.find(&tx.ID); found != nil {
+			own[i] = found.Raw
 		}
+	}
+	// These loops wait for memory once, where one would for each transaction.
+	for i, tx := range txs {
+		if raw := own[i]; len(raw) != len(tx.Raw) || raw[0] != tx.Raw[0] || raw[len(raw)-1] != tx.Raw[len(raw)-1] {
+			own[i] = nil
+		}
+	}
+	for i, tx := range txs {
+		held[i] = held[i] || own[i] != nil && bytes.Equal(own[i], tx.Raw)
 	}
 }

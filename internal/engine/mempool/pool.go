@@ -67,6 +67,9 @@ type Entry struct {
 	size int32
 }
 
+// Key returns the id.
+func (e *Entry) Key() *chain.TxID { return &e.ID }
+
 // Gone reports whether the entry has left its pool.
 func (e *Entry) Gone() bool { return e.gone }
 
@@ -90,8 +93,10 @@ func weight(tx *chain.Tx) int { return max(len(tx.Raw), minWeight) }
 // Until then an entry is parked, and goes nowhere. What it waits for may never come, so it may never
 // pay a fee. Parked entries therefore have a small room of their own, which the oldest must leave.
 type Pool struct {
-	mutex  sync.RWMutex
-	byID   table
+	mutex sync.RWMutex
+	byID  Table[*Entry]
+	// count leaves out the entries that are gone.
+	count  int
 	ready  readyRoom
 	parked parkingRoom
 	// floor is what an owner may hold however full the pool is.
@@ -130,7 +135,7 @@ func New(capacity, floor int) *Pool {
 }
 
 // Len returns the number of transactions.
-func (p *Pool) Len() int { return p.byID.live }
+func (p *Pool) Len() int { return p.count }
 
 // Bytes returns how much of the pool is used.
 func (p *Pool) Bytes() int { return p.ready.used + p.parked.used }
@@ -232,7 +237,7 @@ type window struct {
 	saved [AtOnce]bool
 }
 
-func (w *window) fill(entries []*Entry, final Ledger) []*chain.Tx {
+func (w *window) fill(entries []*Entry, final Ledger) {
 	txs := w.txs[:len(entries)]
 	for i, e := range entries {
 		txs[i] = e.Tx
@@ -241,7 +246,6 @@ func (w *window) fill(entries []*Entry, final Ledger) []*chain.Tx {
 	if final.FindSaved != nil {
 		final.FindSaved(txs, w.saved[:])
 	}
-	return txs
 }
 
 // Add is AddAll for one entry.
@@ -257,9 +261,10 @@ func (p *Pool) AddAll(entries []*Entry, final Ledger, refused func(index int, er
 	p.now = final.Time
 	for first := 0; first < len(entries); first += AtOnce {
 		some := entries[first:min(first+AtOnce, len(entries))]
-		p.byID.prefetch(p.window.fill(some, final))
+		p.window.fill(some, final)
+		p.byID.Prefetch(len(some), func(i int) *chain.TxID { return &some[i].ID })
 		for i, e := range some {
-			if p.window.saved[i] || p.byID.get(&e.ID) != nil {
+			if p.window.saved[i] || p.byID.Get(&e.ID) != nil {
 				continue
 			}
 			if err := p.add(e, final); err != nil {
@@ -281,7 +286,7 @@ func (p *Pool) add(e *Entry, final Ledger) error {
 		err = p.park(e)
 	default:
 		if err = p.refusal(e, 0); err == nil {
-			p.byID.add(e)
+			p.file(e)
 			p.release(e)
 		}
 	}
@@ -290,6 +295,15 @@ func (p *Pool) add(e *Entry, final Ledger) error {
 		p.diary.noteAdded(e)
 	}
 	return err
+}
+
+// file makes the table afresh if parked entries have been pushing each other out, since no block may come to do that.
+func (p *Pool) file(e *Entry) {
+	if p.byID.Used() > 2*p.count+AtOnce {
+		p.byID.Refill(p.ready.entries, p.Parked())
+	}
+	p.byID.Add(e)
+	p.count++
 }
 
 // Since returns the ready entries past a mark, in order, and the mark for the next call. The first mark

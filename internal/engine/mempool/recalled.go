@@ -33,7 +33,7 @@ func (p *Pool) sweepRecalled(final Ledger) {
 
 func (p *Pool) loseRecalled(isOver func(*chain.Tx) bool) {
 	for _, tx := range p.recalled.inOrder {
-		if isOver(tx) && p.byID.get(&tx.ID) == nil {
+		if isOver(tx) && p.byID.Get(&tx.ID) == nil {
 			p.diary.noteLost(tx.ID)
 		}
 	}

@@ -65,21 +65,11 @@ func (p *Pool) compact() {
 	p.parked.entries = slices.DeleteFunc(p.parked.entries, hasLeftParking)
 	p.diary.added = slices.DeleteFunc(p.diary.added, (*Entry).Gone)
 	p.ready.refile()
-	p.byID.empty()
-	for some := range slices.Chunk(p.ready.entries, AtOnce) {
-		for i, e := range some {
-			p.window.txs[i] = e.Tx
-		}
-		p.byID.prefetch(p.window.txs[:len(some)])
-		for _, e := range some {
-			p.byID.add(e)
-		}
-	}
+	p.byID.Refill(p.ready.entries, p.parked.entries)
 	p.window = window{}
 	clear(p.waiting)
 	for _, e := range p.parked.entries {
 		e.share = nil
-		p.byID.add(e)
 		p.waiting[*e.After] = append(p.waiting[*e.After], e)
 	}
 }
@@ -106,7 +96,7 @@ func (p *Pool) remove(e *Entry) {
 		p.byClass.count(e, -1)
 	}
 	e.gone = true
-	p.byID.live--
+	p.count--
 	if !e.saved {
 		p.diary.noteLost(e.ID)
 	}

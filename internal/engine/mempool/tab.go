@@ -16,6 +16,8 @@ type Tab struct {
 	// byOwner is only kept while the pool's leash is on.
 	byOwner map[Owner]int
 	pledges pledges
+	// all stands for the shares of all owners together.
+	all share
 }
 
 // OpenTab starts a batch.
@@ -34,6 +36,13 @@ func (t *Tab) Reserve(owner Owner, tx *chain.Tx, backlog bool) error {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	e := Entry{Tx: tx, Owner: owner, Backlog: backlog, Origin: t.Origin}
+	// A pool that would take it from the owner of all its entries spares looking the true one up.
+	t.all.weight, e.share = p.ready.used, &t.all
+	if !p.leash.isOn() && p.refusal(&e, t.bytes) == nil {
+		t.bytes += len(tx.Raw)
+		return nil
+	}
+	e.share = nil
 	if err := p.refusal(&e, t.bytes); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 
 // An Arrival is what one peer has forwarded for one pool.
 type Arrival struct {
+	// From is nil for what is salvaged.
 	From *peerset.Peer
 	Pool *mempool.Pool
 	// Owner says against whom a transaction counts in the pool.
@@ -221,6 +222,21 @@ func (in *Intake) start(c *check) {
 	}, func() {
 		c.isEnded = true
 		in.learn(c.batch, took)
+		in.handOn()
+	})
+}
+
+// Salvage has transactions sifted whose signatures are known to hold.
+func (in *Intake) Salvage(txs []*chain.Tx, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner) {
+	a := &Arrival{Pool: pool, Owner: owner}
+	c, sieve := &check{batch: []*Arrival{a}, since: in.Uptime()}, in.OpenSieve()
+	in.checks = append(in.checks, c)
+	in.Background(func() {
+		defer sieve.Gate.Close()
+		a.Candidates = CandidatesOf(txs)
+		sieve.Sift(a.Candidates, pool, owner)
+	}, func() {
+		c.isEnded = true
 		in.handOn()
 	})
 }

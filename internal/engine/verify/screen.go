@@ -23,10 +23,21 @@ type Candidate struct {
 	// Pooled means that it has entered the pool, and is ready.
 	Pooled bool
 	Pledge ledger.Pledge
+	// Entry is blank. A sieve allocates it, since the engine is not held then.
+	Entry *mempool.Entry
 }
 
 // Stands reports whether the candidate may still enter the pool.
 func (c *Candidate) Stands() bool { return c.Err == nil && !c.Copy }
+
+// CandidatesOf returns a candidate for each of some transactions.
+func CandidatesOf(txs []*chain.Tx) []Candidate {
+	candidates := make([]Candidate, len(txs))
+	for i, tx := range txs {
+		candidates[i].Tx = tx
+	}
+	return candidates
+}
 
 // ErrTooLate turns away a transaction that has not expired, and that a node nearer the leader may still get saved.
 var ErrTooLate = errors.New("the transaction expires before the next block that this node can reach; sign with a later expiry")
@@ -148,6 +159,9 @@ func (s *sifting) sift(window []Candidate) {
 	for i := range window {
 		if c := &window[i]; c.Stands() {
 			c.Err = s.admit(c, s.pool, s.tab)
+		}
+		if c := &window[i]; c.Stands() {
+			c.Entry = new(mempool.Entry)
 		}
 	}
 }

@@ -56,7 +56,7 @@ func (v *Verifier) count(txs int) {
 
 // smallestShare keeps each processor's batch large enough to be cheap. A signature of P-256 gains nothing from
 // a batch and takes ten times as long, so far fewer of those are worth a processor.
-const smallestShare, smallestDearShare = 1024, 32
+const smallestShare, smallestDearShare = 2048, 32
 
 // dearTimes is how many signatures in a batch take as long as one of P-256.
 const dearTimes = 16

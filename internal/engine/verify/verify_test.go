@@ -50,13 +50,13 @@ func TestAFewSignaturesOfP256AreWorthSeveralProcessors(t *testing.T) {
 func TestExactlyTheForgersAreBlamedInOneSearch(t *testing.T) {
 	txs := signed(t, 2*smallestShare)
 	// The fourth group lies across two processors' shares.
-	groups := [][]*chain.Tx{nil, txs[:8], nil, txs[8:1500], txs[1500:1501], nil, txs[1501:]}
+	groups := [][]*chain.Tx{nil, txs[:8], nil, txs[8:2500], txs[2500:2501], nil, txs[2501:]}
 	for _, c := range []struct{ forged, want []int }{
 		{[]int{0}, []int{1}},
 		{[]int{7, 8}, []int{1, 3}},
-		{[]int{9, 1499}, []int{3}},
-		{[]int{1499, 1501}, []int{3, 6}},
-		{[]int{1, 1500, len(txs) - 1}, []int{1, 4, 6}},
+		{[]int{9, 2499}, []int{3}},
+		{[]int{2499, 2501}, []int{3, 6}},
+		{[]int{1, 2500, len(txs) - 1}, []int{1, 4, 6}},
 	} {
 		var restores []func()
 		for _, at := range c.forged {
@@ -100,8 +100,8 @@ func TestAnOfferWaitsForItsCheckThroughOneWholeTurnAtMost(t *testing.T) {
 }
 
 func TestCallersWhoShareABatchAreRefusedOnlyTheirOwnForgeries(t *testing.T) {
-	txs := signed(t, 2100)
-	for _, forged := range [][]int{nil, {0}, {1, 9}, {2099}} {
+	txs := signed(t, 4200)
+	for _, forged := range [][]int{nil, {0}, {1, 9}, {4199}} {
 		v, all := &Verifier{Work: new(trace.Work)}, make([]Candidate, len(txs))
 		for i, tx := range txs {
 			all[i].Tx = tx

@@ -2,7 +2,9 @@ package queryprocess
 
 import (
 	"iter"
+	"runtime/debug"
 	"slices"
+	"sync"
 	"time"
 
 	"harbor/app"
@@ -93,12 +95,16 @@ func (a actor) Seek(prefix, from []byte) (key, value []byte, found bool) {
 	return e.Key, e.Value, e.Found
 }
 
+// makeRoomForGarbage spares a child with a small heap a collection for every few rehearsals.
+var makeRoomForGarbage = sync.OnceFunc(func() { debug.SetGCPercent(300) })
+
 // rehearseTogether runs in the child.
 func (c *call) rehearseTogether(application *app.Application, n *node) error {
 	txs, err := chain.ParseTxs(c.Setting.Moment.Network, c.Requests)
 	if err != nil {
 		return err
 	}
+	makeRoomForGarbage()
 	t := &troupe{known: map[question]*entry{}}
 	var playing []func() (struct{}, bool)
 	for _, tx := range txs {

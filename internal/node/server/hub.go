@@ -10,6 +10,7 @@ import (
 	"harbor/api"
 	"harbor/chain"
 	"harbor/internal/engine"
+	"harbor/internal/engine/mempool"
 	"harbor/internal/sleep"
 	"harbor/internal/storage/blockstore"
 )
@@ -62,7 +63,7 @@ type watcher struct {
 }
 
 func newHub(node Node) *hub {
-	return &hub{node: node, lookups: newWorkers(maxWorkers), emptied: sleep.NewBell(), ids: watchlist{byID: map[chain.TxID]watch{}}}
+	return &hub{node: node, lookups: newWorkers(maxWorkers), emptied: sleep.NewBell()}
 }
 
 func newWatcher(ctx context.Context) *watcher {
@@ -96,32 +97,17 @@ func (h *hub) makeRoom(w *watcher, count int) bool {
 }
 
 // watch adds the ids that were accepted, and those that were named. They are in the hub before the store is searched,
-// so no block falls in between.
-func (h *hub) watch(ctx context.Context, w *watcher, admissions []engine.Admission, named []chain.TxID) error {
-	ids := make([]chain.TxID, 0, len(admissions)+len(named))
-	h.mu.Lock()
+// so no block falls in between. before is a height at which the head was, before the node was handed the transactions.
+func (h *hub) watch(ctx context.Context, w *watcher, admissions []engine.Admission, named []chain.TxID, before uint64) error {
+	sought := named
+	isAtSameBlock := h.add(w, admissions, named) == before
 	for _, a := range admissions {
-		switch {
-		case a.Err != nil:
-			continue
-		case a.Pooled:
-			h.ids.add(a.ID, w, claimPooled)
-		default:
-			h.ids.add(a.ID, w, claimHandedIn)
+		// No block up to that one holds what the node has pooled since.
+		if a.Err == nil && (!a.Pooled || !isAtSameBlock) {
+			sought = append(sought, a.ID)
 		}
-		ids = append(ids, a.ID)
 	}
-	for _, id := range named {
-		h.ids.add(id, w, claimNamed)
-	}
-	w.coming = 0
-	if !h.running && h.ids.live > 0 {
-		h.running = true
-		head, _ := h.node.Head()
-		go h.run(head.Height)
-	}
-	h.mu.Unlock()
-	for _, id := range append(ids, named...) {
+	for _, id := range sought {
 		if h.node.Pending(id) {
 			continue
 		}
@@ -130,6 +116,33 @@ func (h *hub) watch(ctx context.Context, w *watcher, admissions []engine.Admissi
 		}
 	}
 	return nil
+}
+
+// add returns a height after which every block will be matched against the ids.
+func (h *hub) add(w *watcher, admissions []engine.Admission, named []chain.TxID) uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.ids.tidy()
+	for some := range slices.Chunk(admissions, mempool.AtOnce) {
+		h.ids.prefetch(len(some), func(i int) *chain.TxID { return &some[i].ID })
+		for _, a := range some {
+			if a.Pooled {
+				h.ids.add(a.ID, w, claimPooled)
+			} else if a.Err == nil {
+				h.ids.add(a.ID, w, claimHandedIn)
+			}
+		}
+	}
+	for _, id := range named {
+		h.ids.add(id, w, claimNamed)
+	}
+	w.coming = 0
+	head, _ := h.node.Head()
+	if !h.running && h.ids.live > 0 {
+		h.running = true
+		go h.run(head.Height)
+	}
+	return head.Height
 }
 
 // locate looks for a transaction in the store. It is false while a later block could still hold it.
@@ -265,9 +278,12 @@ func (h *hub) match(height uint64, results [][]byte) {
 	// A result starts with its transaction's id. The last is the block's own.
 	for some := range slices.Chunk(results[:len(results)-1], resultsAtOnce) {
 		h.mu.Lock()
-		for _, result := range some {
-			h.ids.tell(outcome{id: chain.TxID(result), height: height, index: index})
-			index++
+		for few := range slices.Chunk(some, mempool.AtOnce) {
+			h.ids.prefetch(len(few), func(i int) *chain.TxID { return (*chain.TxID)(few[i]) })
+			for _, result := range few {
+				h.ids.tell(outcome{id: chain.TxID(result), height: height, index: index})
+				index++
+			}
 		}
 		h.mu.Unlock()
 	}
@@ -277,7 +293,6 @@ func (h *hub) match(height uint64, results [][]byte) {
 func (h *hub) unsettled(now chain.Time) []chain.TxID {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.ids.fit()
 	return h.ids.unsettled(now)
 }
 

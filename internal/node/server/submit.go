@@ -277,6 +277,7 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 	}
 	defer callOf(ctx).release(count * admissionBytes)
 	var admissions []engine.Admission
+	before, _ := s.node.Head()
 	switch hasRoom := w == nil || s.watchers.makeRoom(w, count); {
 	case !hasRoom && len(named) > 0:
 		return nil, refuse(connect.CodeResourceExhausted, "%s", tooManyWatched)
@@ -297,7 +298,7 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 	}
 	progress := answerOf(admissions, callOf(ctx).compact.Load())
 	if w != nil {
-		if err := s.watchers.watch(ctx, w, admissions, named); err != nil {
+		if err := s.watchers.watch(ctx, w, admissions, named, before.Height); err != nil {
 			return nil, err
 		}
 	}

@@ -2,8 +2,10 @@ package server
 
 import (
 	"maps"
+	"slices"
 
 	"harbor/chain"
+	"harbor/internal/engine/mempool"
 )
 
 // A claim is how a call came to await an id. Each includes the one before.
@@ -16,13 +18,19 @@ const (
 	claimPooled
 )
 
-// A watch is the calls that await one id. Nearly always there is one, which then costs no allocation.
+// A watch is the calls that await one id. Nearly always there is one, which then needs no map.
 type watch struct {
+	id chain.TxID
 	// first is nil if its wait has ended before the others'.
 	first  *watcher
 	claim  claim
 	others map[*watcher]claim
 }
+
+func (w *watch) Key() *chain.TxID { return &w.id }
+
+// Gone reports whether all its waits have ended.
+func (w *watch) Gone() bool { return w.first == nil && len(w.others) == 0 }
 
 func (w *watch) claimOf(by *watcher) claim {
 	if w.first == by {
@@ -31,29 +39,35 @@ func (w *watch) claimOf(by *watcher) claim {
 	return w.others[by]
 }
 
-// end removes the watchers for which ends is true, and reports whether any is left.
-func (w *watch) end(ends func(*watcher, claim) bool) (anyIsLeft bool) {
+// end removes the watchers for which ends is true.
+func (w *watch) end(ends func(*watcher, claim) bool) {
 	if w.first != nil && ends(w.first, w.claim) {
 		w.first, w.claim = nil, 0
 	}
 	if w.others != nil {
 		maps.DeleteFunc(w.others, ends)
 	}
-	return w.first != nil || len(w.others) > 0
 }
 
 // A watchlist is the one index of awaited ids. A watcher has no list of its own, so the claims of one that is
 // dropped stay until there are enough of those to be worth a pass over all.
 type watchlist struct {
-	byID map[chain.TxID]watch
+	byID mempool.Table[*watch]
+	all  []*watch
 	// live counts the claims of watchers that still wait, and dead the others.
 	live, dead int
-	// peak is the most ids that byID has held, and latePeak the most since the last block.
-	peak, latePeak int
 }
 
+// prefetch reads together what add and tell will read for up to mempool.AtOnce ids.
+func (l *watchlist) prefetch(count int, id func(int) *chain.TxID) { l.byID.Prefetch(count, id) }
+
 func (l *watchlist) add(id chain.TxID, by *watcher, made claim) {
-	w := l.byID[id]
+	w := l.byID.Get(&id)
+	if w == nil {
+		w = &watch{id: id}
+		l.byID.Add(w)
+		l.all = append(l.all, w)
+	}
 	earlier := w.claimOf(by)
 	switch {
 	case earlier >= made:
@@ -65,8 +79,6 @@ func (l *watchlist) add(id chain.TxID, by *watcher, made claim) {
 	default:
 		w.others[by] = made
 	}
-	l.byID[id] = w
-	l.peak, l.latePeak = max(l.peak, len(l.byID)), max(l.latePeak, len(l.byID))
 	if earlier == 0 {
 		l.live++
 		by.awaited++
@@ -79,11 +91,11 @@ func (l *watchlist) add(id chain.TxID, by *watcher, made claim) {
 // tell ends the waits for an id. One that was only named may still be saved through another node,
 // so a drop does not end the wait for it.
 func (l *watchlist) tell(o outcome) {
-	w, isWatched := l.byID[o.id]
-	if !isWatched {
+	w := l.byID.Get(&o.id)
+	if w == nil {
 		return
 	}
-	anyIsLeft := w.end(func(by *watcher, made claim) bool {
+	w.end(func(by *watcher, made claim) bool {
 		switch {
 		case by.isDropped:
 			l.dead--
@@ -92,6 +104,10 @@ func (l *watchlist) tell(o outcome) {
 		default:
 			l.live--
 			o.wasPooled = made == claimPooled
+			if len(by.news) == cap(by.news) {
+				// A large slice would grow by only a quarter.
+				by.news = slices.Grow(by.news, len(by.news))
+			}
 			by.awaited, by.news = by.awaited-1, append(by.news, o)
 			if len(by.news) == 1 {
 				by.wake.Ring()
@@ -99,57 +115,49 @@ func (l *watchlist) tell(o outcome) {
 		}
 		return true
 	})
-	if anyIsLeft {
-		l.byID[o.id] = w
-	} else {
-		delete(l.byID, o.id)
-	}
 }
 
 func (l *watchlist) drop(by *watcher) {
 	l.live, l.dead = l.live-by.awaited, l.dead+by.awaited
 	by.awaited, by.isDropped = 0, true
 	if l.dead > l.live/4 {
-		l.purge()
+		l.compact()
 	}
 	if l.live == 0 {
-		l.latePeak = 0
-		l.fit()
+		*l = watchlist{}
 	}
 }
 
-func (l *watchlist) purge() {
-	for id, w := range l.byID {
-		if w.end(func(by *watcher, _ claim) bool { return by.isDropped }) {
-			l.byID[id] = w
-		} else {
-			delete(l.byID, id)
-		}
+// tidy bounds the watches that have ended, which only a block would otherwise clear out.
+func (l *watchlist) tidy() {
+	if len(l.all) > 2*(l.live+l.dead)+mempool.AtOnce {
+		l.compact()
 	}
-	l.dead, l.latePeak = 0, len(l.byID)
-	l.fit()
 }
 
-// fit copies the map if it has been mostly empty since the last call, which is the only way to free the room that it once needed.
-func (l *watchlist) fit() {
-	if l.latePeak < l.peak/4 {
-		narrow := make(map[chain.TxID]watch, len(l.byID))
-		maps.Copy(narrow, l.byID)
-		l.byID, l.peak = narrow, len(narrow)
+func (l *watchlist) compact() {
+	wasLong := len(l.all) >= cap(l.all)/8
+	l.all = slices.DeleteFunc(l.all, func(w *watch) bool {
+		w.end(func(by *watcher, _ claim) bool { return by.isDropped })
+		return w.Gone()
+	})
+	if !wasLong {
+		l.all = slices.Clone(l.all)
 	}
-	l.latePeak = len(l.byID)
+	l.byID.Refill(l.all)
+	l.dead = 0
 }
 
-// unsettled returns the ids that are outlived, or that the pool should hold.
+// unsettled follows each block. It returns the ids that are outlived, or that the pool should hold.
 func (l *watchlist) unsettled(now chain.Time) (ids []chain.TxID) {
-	for id, w := range l.byID {
-		isDue := func(by *watcher, made claim) bool { return !by.isDropped && (made > claimNamed || id.Expiry() < now) }
-		anyIsDue := w.first != nil && isDue(w.first, w.claim)
-		for by, made := range w.others {
-			anyIsDue = anyIsDue || isDue(by, made)
+	l.compact()
+	for _, w := range l.all {
+		isDue := w.claim > claimNamed || w.id.Expiry() < now
+		for _, made := range w.others {
+			isDue = isDue || made > claimNamed
 		}
-		if anyIsDue {
-			ids = append(ids, id)
+		if isDue {
+			ids = append(ids, w.id)
 		}
 	}
 	return ids

@@ -13,7 +13,7 @@ import (
 // The model is a map for each watcher.
 func TestAWatchlistTellsEachWatcherOnceOfEachOfItsIDs(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		l, watchers, model := watchlist{byID: map[chain.TxID]watch{}}, make([]*watcher, 4), make([]map[chain.TxID]claim, 4)
+		l, watchers, model := watchlist{}, make([]*watcher, 4), make([]map[chain.TxID]claim, 4)
 		renew := func(i int) { watchers[i], model[i] = &watcher{wake: sleep.NewBell()}, map[chain.TxID]claim{} }
 		for i := range watchers {
 			renew(i)
@@ -67,8 +67,10 @@ func TestAWatchlistTellsEachWatcherOnceOfEachOfItsIDs(t *testing.T) {
 					require.Equal(t, unpaid, w.needed())
 				}
 				require.Equal(t, live, l.live)
-				require.LessOrEqual(t, len(l.byID), l.live+l.dead)
-				require.Len(t, l.unsettled(0), len(due))
+				if rapid.IntRange(0, 9).Draw(t, "blocks") == 0 {
+					require.Len(t, l.unsettled(0), len(due))
+					require.LessOrEqual(t, l.byID.Used(), live)
+				}
 			},
 		})
 	})
