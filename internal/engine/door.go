@@ -153,12 +153,9 @@ func (d *Door) Recheck(raw [][]byte) *Batch {
 func (d *Door) screen(raw [][]byte, backlog bool, origin mempool.Origin) *Batch {
 	sieve := d.openSieve()
 	sieve.Origin, sieve.IsFirst = origin, origin == mempool.NotAdopted
+	sieve.Stage = &d.stage
 	gate := sieve.Gate
 	defer gate.Close()
-	if gate.NeedsRehearsal() {
-		d.stage.Lock()
-		defer d.stage.Unlock()
-	}
 	b := &Batch{Admissions: make([]Admission, len(raw)), origin: origin, candidates: d.verifier.Screen(raw, sieve, d.clients, intake.SenderOf, backlog)}
 	if closed := d.closed(gate.Head); closed != nil {
 		for i := range b.candidates {

@@ -1,5 +1,20 @@
 package verify
 
+import "harbor/internal/engine/mempool"
+
+// rehearsedAtOnce share each crossing to the child, which takes as long as five rehearsals.
+const rehearsedAtOnce = 4 * mempool.AtOnce
+
+func (s *sifting) needsRehearsal() bool { return s.IsFirst && s.Gate.NeedsRehearsal() }
+
+// stretch returns how many transactions are judged on the state together.
+func (s *sifting) stretch() int {
+	if s.needsRehearsal() {
+		return rehearsedAtOnce
+	}
+	return mempool.AtOnce
+}
+
 // rehearse refuses the candidates that do not pass a rehearsal. That is dearer than a signature, and others wait for it.
 // So it is only for a sender who has signed and can pay.
 func (s *sifting) rehearse(window []Candidate) {
@@ -13,7 +28,15 @@ func (s *sifting) rehearse(window []Candidate) {
 		}
 	}
 	refuseForged(window, appendStanding(nil, window))
-	if s.Gate.RehearseTogether(appendStanding(nil, window)) {
+	txs := appendStanding(nil, window)
+	if len(txs) == 0 {
+		return
+	}
+	if s.Stage != nil {
+		s.Stage.Lock()
+		defer s.Stage.Unlock()
+	}
+	if s.Gate.RehearseTogether(txs) {
 		return
 	}
 	for i := range window {

@@ -3,6 +3,7 @@ package verify
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"harbor/chain"
 	"harbor/internal/engine/mempool"
@@ -52,25 +53,20 @@ type Sieve struct {
 	IsFirst bool
 	// IsRecall means that they are the pool's own recalled ones, and so no copies of what it holds.
 	IsRecall bool
+	// Stage, unless nil, is held during rehearsals.
+	Stage sync.Locker
 }
 
 // Screen parses transactions and sifts them. Each that stands keeps a copy of its bytes, and so not the message that brought it.
 func (v *Verifier) Screen(raw [][]byte, sieve Sieve, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner, backlog bool) []Candidate {
 	v.Work.TxsParsed.Add(uint64(len(raw)))
 	candidates, s := make([]Candidate, len(raw)), sieve.start(pool, owner)
-	for window := range slices.Chunk(candidates, mempool.AtOnce) {
-		some := raw[:len(window)]
-		raw = raw[len(window):]
-		if s.tab.IsFull(backlog) && s.turnAway(v.Domain.Network, window, some) {
-			continue
+	for stretch := range slices.Chunk(candidates, s.stretch()) {
+		for window := range slices.Chunk(stretch, mempool.AtOnce) {
+			s.parse(v.Domain.Network, window, raw[:len(window)], backlog)
+			raw = raw[len(window):]
 		}
-		var txs [mempool.AtOnce]*chain.Tx
-		var errs [mempool.AtOnce]error
-		chain.ParseEach(v.Domain.Network, some, txs[:], errs[:])
-		for i := range window {
-			window[i] = Candidate{Tx: txs[i], Err: errs[i], Backlog: backlog}
-		}
-		s.sift(window)
+		s.admitAll(stretch)
 	}
 	return candidates
 }
@@ -79,7 +75,8 @@ func (v *Verifier) Screen(raw [][]byte, sieve Sieve, pool *mempool.Pool, owner f
 func (s Sieve) Sift(candidates []Candidate, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner) {
 	sifting := s.start(pool, owner)
 	for window := range slices.Chunk(candidates, mempool.AtOnce) {
-		sifting.sift(window)
+		sifting.reserve(window)
+		sifting.admitAll(window)
 	}
 }
 
@@ -95,6 +92,19 @@ func (s Sieve) start(pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner) si
 	tab := pool.OpenTab()
 	tab.Origin = s.Origin
 	return sifting{s, pool, tab, owner}
+}
+
+func (s *sifting) parse(network chain.Hash, window []Candidate, raw [][]byte, backlog bool) {
+	if s.tab.IsFull(backlog) && s.turnAway(network, window, raw) {
+		return
+	}
+	var txs [mempool.AtOnce]*chain.Tx
+	var errs [mempool.AtOnce]error
+	chain.ParseEach(network, raw, txs[:], errs[:])
+	for i := range window {
+		window[i] = Candidate{Tx: txs[i], Err: errs[i], Backlog: backlog}
+	}
+	s.reserve(window)
 }
 
 // turnAway answers for transactions that have come to a full pool, as most do in an overload. It copies none, and hashes them
@@ -139,7 +149,8 @@ func (s *sifting) markCopies(window []Candidate) {
 
 func (s Sieve) isTooLate(tx *chain.Tx) bool { return tx.Guard.Expiry < s.Soonest }
 
-func (s *sifting) sift(window []Candidate) {
+// reserve makes the tests that need no state, and has what the others will read fetched.
+func (s *sifting) reserve(window []Candidate) {
 	s.markCopies(window)
 	senders := make([]chain.Address, 0, mempool.AtOnce)
 	for i := range window {
@@ -153,7 +164,10 @@ func (s *sifting) sift(window []Candidate) {
 		}
 	}
 	s.Gate.Prefetch(senders)
-	if s.IsFirst && s.Gate.NeedsRehearsal() {
+}
+
+func (s *sifting) admitAll(window []Candidate) {
+	if s.needsRehearsal() {
 		s.rehearse(window)
 	}
 	for i := range window {

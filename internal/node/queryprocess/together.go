@@ -16,7 +16,7 @@ import (
 // first tried together, and their reads cross together. That can only pass them. If anything goes wrong, each is tried alone.
 const (
 	// A child takes transactions together while they last under quickRehearsal each.
-	quickRehearsal = 4 * time.Millisecond
+	quickRehearsal = 2 * time.Millisecond
 	// apartFor follows a failure, which has cost the child its set-ups. The next child has so long to repeat them, in overtime.
 	apartFor = 30 * time.Second
 )
