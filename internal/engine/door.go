@@ -96,7 +96,7 @@ type Batch struct {
 // Screen does the work on transactions that comes before their signatures. Verify checks those, and Engine.Admit does the rest.
 // backlog is the client's word that these have waited long, and may give way to fresh ones.
 func (d *Door) Screen(raw [][]byte, backlog bool) *Batch {
-	return d.screen(raw, backlog, mempool.NotAdopted)
+	return d.screen(raw, backlog, mempool.NotAdopted, false)
 }
 
 // ScreenAll is Screen for several clients' fresh transactions, which is far cheaper than for each if they are few.
@@ -109,7 +109,7 @@ func (d *Door) ScreenAll(requests [][][]byte) []*Batch {
 		}
 		return batches
 	}
-	all, first := d.Screen(slices.Concat(requests...), false), 0
+	all, first := d.screen(slices.Concat(requests...), false, mempool.NotAdopted, len(requests) > 1), 0
 	for i, raw := range requests {
 		end := first + len(raw)
 		batches[i] = &Batch{Admissions: all.Admissions[first:end:end], candidates: all.candidates[first:end]}
@@ -145,15 +145,15 @@ func (d *Door) Check(raw [][]byte, backlog bool) *Batch {
 
 // Recheck is Check for what has been accepted already, and so is not refused for the wait before it.
 func (d *Door) Recheck(raw [][]byte) *Batch {
-	b := d.screen(raw, false, mempool.AdoptedFromMember)
+	b := d.screen(raw, false, mempool.AdoptedFromMember, false)
 	d.Verify(b)
 	return b
 }
 
-func (d *Door) screen(raw [][]byte, backlog bool, origin mempool.Origin) *Batch {
+func (d *Door) screen(raw [][]byte, backlog bool, origin mempool.Origin, isShared bool) *Batch {
 	sieve := d.openSieve()
 	sieve.Origin, sieve.IsFirst = origin, origin == mempool.NotAdopted
-	sieve.Stage = &d.stage
+	sieve.Stage, sieve.IsShared = &d.stage, isShared
 	gate := sieve.Gate
 	defer gate.Close()
 	b := &Batch{Admissions: make([]Admission, len(raw)), origin: origin, candidates: d.verifier.Screen(raw, sieve, d.clients, intake.SenderOf, backlog)}

@@ -10,6 +10,9 @@ import (
 type Tab struct {
 	// Origin is that of all its entries.
 	Origin Origin
+	// IsShared means that they come from several callers. Each is then judged as if it were the first, since a forgery
+	// must take neither room nor funds from another caller's transaction.
+	IsShared bool
 
 	pool  *Pool
 	bytes int
@@ -39,21 +42,28 @@ func (t *Tab) Reserve(owner Owner, tx *chain.Tx, backlog bool) error {
 	// A pool that would take it from the owner of all its entries spares looking the true one up.
 	t.all.weight, e.share = p.ready.used, &t.all
 	if !p.leash.isOn() && p.refusal(&e, t.bytes) == nil {
-		t.bytes += len(tx.Raw)
+		t.count(owner, tx)
 		return nil
 	}
 	e.share = nil
 	if err := p.refusal(&e, t.bytes); err != nil {
 		return err
 	}
-	if p.leash.isOn() {
-		if !p.leash.lets(owner, p.heldBy(&e)+t.byOwner[owner]) {
-			return ErrNoRoom
-		}
-		t.byOwner[owner] += weight(tx)
+	if !p.leash.lets(owner, p.heldBy(&e)+t.byOwner[owner]) {
+		return ErrNoRoom
+	}
+	t.count(owner, tx)
+	return nil
+}
+
+func (t *Tab) count(owner Owner, tx *chain.Tx) {
+	if t.IsShared {
+		return
 	}
 	t.bytes += len(tx.Raw)
-	return nil
+	if t.pool.leash.isOn() {
+		t.byOwner[owner] += weight(tx)
+	}
 }
 
 // Pledge takes a part of a sender's balance.
@@ -68,6 +78,8 @@ func (t *Tab) Pledge(tx *chain.Tx, pledge ledger.Pledge, feeOf FeeOf) error {
 	if !isCovered {
 		return ErrPledged
 	}
-	t.pledges.add(&e, amount)
+	if !t.IsShared {
+		t.pledges.add(&e, amount)
+	}
 	return nil
 }

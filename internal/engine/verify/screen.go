@@ -53,6 +53,8 @@ type Sieve struct {
 	IsFirst bool
 	// IsRecall means that they are the pool's own recalled ones, and so no copies of what it holds.
 	IsRecall bool
+	// IsShared means that they come from several callers.
+	IsShared bool
 	// Stage, unless nil, is held during rehearsals.
 	Stage sync.Locker
 }
@@ -90,7 +92,7 @@ type sifting struct {
 
 func (s Sieve) start(pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner) sifting {
 	tab := pool.OpenTab()
-	tab.Origin = s.Origin
+	tab.Origin, tab.IsShared = s.Origin, s.IsShared
 	return sifting{s, pool, tab, owner}
 }
 
