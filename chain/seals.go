@@ -130,7 +130,7 @@ func (tx *Tx) SealWork() (work uint64) {
 
 // From WideRules on, a transaction's first signature of P-256 counts as only spreadP256Work until its block has done
 // spreadUntilWork. Signatures are checked on all cores, while the rest of a block's work is for one. That makes room for
-// about 36,000 payments by passkey, which keep eight cores busy for half a second.
+// about 36,000 payments by passkey, which keep eight cores busy for half a second. See journal/passkeys-and-rehearsals.md.
 const spreadP256Work, spreadUntilWork = 40, 1_500_000
 
 // SealWorkAfter is SealWork under a version of the rules, in a block that has done some work.
