@@ -90,11 +90,15 @@ func (p *Pool) place(e *Entry) {
 	p.byClass.count(e, +1)
 }
 
+// predecessorOf returns the ready entry that a ready one follows, or nil. One that a block has saved may be parked until the sweep.
 func (p *Pool) predecessorOf(e *Entry) *Entry {
 	if e.After == nil {
 		return nil
 	}
-	return p.byID.Get(e.After)
+	if before := p.byID.Get(e.After); before != nil && before.IsReady() {
+		return before
+	}
+	return nil
 }
 
 // orphans are transactions that can never be saved, though they have not expired. Remembering them

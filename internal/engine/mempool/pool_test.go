@@ -148,6 +148,18 @@ func TestAChainGoesWithAHeadThatExpiresButNotWithOneThatIsSaved(t *testing.T) {
 	}
 }
 
+func TestAnEntryMayFollowOneThatIsSavedAndStillParked(t *testing.T) {
+	b, queue := newBench(0), new(Queue)
+	first := b.entry(1, nil)
+	second := b.entry(1, first)
+	third := b.entry(1, second)
+	require.NoError(t, b.add(second))
+	b.saved[first.ID], b.saved[second.ID] = true, true
+	require.NoError(t, b.add(third))
+	queue.Fill(b.Pool)
+	require.Equal(t, []*Entry{third}, queue.Fresh.Take(testCapacity))
+}
+
 func TestInAFullBlockSendersTakeTurnsAndShortLanesGoWhole(t *testing.T) {
 	b, queue := newBench(0), new(Queue)
 	b.flood(1, nil)
