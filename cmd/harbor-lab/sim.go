@@ -75,7 +75,7 @@ func (l lab) simCommand() *cobra.Command {
 	command.Flags().BoolVar(&trace, "trace", false, "run one seed, and write each fault, block and log line to standard error")
 	command.Flags().BoolVar(&standbys, "standbys", false, "give each honest validator a remote signer and a standby host")
 	seedFlag(command, &report.Seed)
-	command.AddCommand(l.simExamCommand())
+	command.AddCommand(l.simExamCommand(), l.simTableCommand())
 	return command
 }
 

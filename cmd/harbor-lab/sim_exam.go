@@ -164,6 +164,8 @@ func bindSimExam(flags *pflag.FlagSet, x *sim.Exam) {
 	flags.IntVar(&x.Ledgers, "ledgers", x.Ledgers, "how many ledgers carry load; from 2 on, the provider is one of them")
 	flags.IntVar(&x.Cores, "cores", x.Cores, "the cores that a validator's nodes share")
 	flags.IntVar(&x.HostCores, "host-cores", x.HostCores, "the cores of the whole host, if --cores is a container's limit")
+	flags.StringVar(&x.Machines, "machines", x.Machines, machinesHelp)
+	flags.BoolVar(&x.VariedLeaders, "vary-leaders", x.VariedLeaders, "the seed also draws the order of leaders")
 	flags.IntVar(&x.UplinkMbit, "uplink", x.UplinkMbit, "the Mbit/s that a validator's nodes share")
 	flags.DurationVar(&x.MessageCost, "message-cost", x.MessageCost, "the processor time of a message at each end, beside its bytes")
 	flags.IntVar(&x.Rate, "rate", x.Rate, "real transactions a second on each ledger")

@@ -11,17 +11,18 @@ import (
 	"harbor/internal/lab/sim"
 )
 
-func describeSimExam(w io.Writer, r *sim.ExamReport) {
-	wait := func(ms uint64) any {
-		switch ms {
-		case 0:
-			return "-"
-		case figures.Endless:
-			return "never"
-		default:
-			return ms
-		}
+func wait(ms uint64) any {
+	switch ms {
+	case 0:
+		return "-"
+	case figures.Endless:
+		return "never"
+	default:
+		return ms
 	}
+}
+
+func describeSimExam(w io.Writer, r *sim.ExamReport) {
 	console.Row(w, "PHASE", "REGION", "P50 MS", "P99", "WORST P99", "ON", "WORST SECOND", "OTHER LEDGERS", "LONGEST GAP", "STAMP TO FINAL", "OVER 2 S UNTIL")
 	for _, phase := range r.Phases {
 		for _, region := range phase.Regions {

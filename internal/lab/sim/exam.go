@@ -27,6 +27,10 @@ type Exam struct {
 	Cores      int `json:"cores"`
 	HostCores  int `json:"host_cores"`
 	UplinkMbit int `json:"uplink_mbit"`
+	// Machines is OwnMachines or RentedMachines.
+	Machines string `json:"machines"`
+	// VariedLeaders has the seed draw the order of leaders, which otherwise follows from the stakes alone.
+	VariedLeaders bool `json:"varied_leaders,omitempty"`
 	// MessageCost is what a message costs the processor at each end, beside its bytes.
 	MessageCost time.Duration `json:"message_cost_ns"`
 	// Rate is the real transactions a second on each ledger, of which a simulated one stands for Scale.
@@ -68,6 +72,7 @@ func DefaultExam() Exam {
 	return Exam{
 		Validators: fewestForFull, Ledgers: 1, Cores: 4, UplinkMbit: 500, MessageCost: messageCost, Rate: 2000, Scale: 40, Burst: schedule.DefaultBurst,
 		BlockInterval: time.Second, LinkTimeout: linkPatience, Placement: schedule.Near, RoundTripsMs: []int{80, 150, 200}, Cheats: schedule.Minority,
+		Machines: OwnMachines,
 	}
 }
 
@@ -96,7 +101,7 @@ func (x *Exam) check() error {
 	numbers := []number{
 		{"validators", x.Validators, 4, fullSize}, {"ledgers", x.Ledgers, 1, chain.MaxLedgers - 1},
 		{"cores", x.Cores, 1, 256}, {"host-cores", cmp.Or(x.HostCores, x.Cores), x.Cores, 256}, {"uplink", x.UplinkMbit, 1, 100_000},
-		{"rate", x.Rate, 1, 100_000}, {"scale", x.Scale, 1, chain.MaxTxBytes/paymentBytes - 1},
+		{"rate", x.Rate, 1, 1_000_000}, {"scale", x.Scale, 1, chain.MaxTxBytes/paymentBytes - 1},
 	}
 	for _, trip := range x.RoundTripsMs {
 		numbers = append(numbers, number{"round-trips", trip, 0, 1000})
@@ -114,6 +119,8 @@ func (x *Exam) check() error {
 		return fmt.Errorf("--placement is near, far or %s, not %.40q", OneMachine, x.Placement)
 	case x.Adversary != "" && !slices.Contains(AdversaryNames(), x.Adversary):
 		return fmt.Errorf("there is no adversary %.40q; they are %s", x.Adversary, strings.Join(AdversaryNames(), ", "))
+	case x.Machines != OwnMachines && x.Machines != RentedMachines:
+		return fmt.Errorf("--machines is %s or %s, not %.40q", OwnMachines, RentedMachines, x.Machines)
 	case x.LinkTimeout < time.Second:
 		return errors.New("--link-timeout is a second or more")
 	case x.MessageCost < 0 || x.MessageCost > 10*time.Millisecond:
@@ -181,8 +188,9 @@ func (x *Exam) plan() plan {
 		seed: x.Seed, settings: x.settings(), consumers: max(x.Ledgers-1, 1), latency: 2 * time.Millisecond, skew: 5 * time.Millisecond,
 		costs: &costs{
 			scale: x.Scale, validators: x.Validators, standsFor: fullSize, cores: x.Cores, hostCores: cmp.Or(x.HostCores, x.Cores),
-			oneMachine: x.Placement == OneMachine, uplinkMbit: x.UplinkMbit, message: x.MessageCost,
+			oneMachine: x.Placement == OneMachine, uplinkMbit: x.UplinkMbit, message: x.MessageCost, profile: profiles[x.Machines],
 		},
+		variedLeaders: x.VariedLeaders,
 	}
 	if x.BlockGap > 0 {
 		p.gaps = []chain.Duration{x.BlockGap}

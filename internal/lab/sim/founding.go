@@ -139,6 +139,10 @@ func (w *world) funded(ballast int) *state.Tree {
 	for _, name := range slices.Concat(users, w.plan.senders) {
 		succeed(app.Fund(draft, ledgertest.Address(name), w.plan.fundsOf(name)))
 	}
+	if w.plan.variedLeaders {
+		// The order of leaders follows from the first state.
+		succeed(app.Fund(draft, chain.ReservedAddress(fmt.Sprint("order ", w.plan.seed)), 1))
+	}
 	for i := range ballast {
 		succeed(app.Fund(draft, chain.ReservedAddress(fmt.Sprint("ballast ", i)), 1))
 	}

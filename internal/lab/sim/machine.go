@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor/internal/engine/trace"
+	"harbor/internal/p2p/wire"
 )
 
 // A machine is what a validator's nodes share in a run with costs.
@@ -19,7 +20,7 @@ func (w *world) newMachine() machine {
 		return machine{}
 	}
 	m := machine{
-		cores:  &shared{world: w, units: costs.hostCores, limit: float64(costs.cores)},
+		cores:  &shared{world: w, units: costs.hostCores, limit: float64(costs.cores), stolen: costs.profile.drawTheft(w.rng)},
 		uplink: &shared{world: w, units: 1}, downlink: &shared{world: w, units: 1}, disk: &shared{world: w, units: parallelFlushes},
 	}
 	if costs.oneMachine && len(w.validators) > 0 {
@@ -60,6 +61,21 @@ func (p *process) runAtCost(do, served func()) {
 	m.thread = nil
 }
 
+// onACore starts a job once the scheduler has given it a core.
+func (p *process) onACore(start func()) {
+	w, cores := p.world, p.validator.machine.cores
+	slice := w.plan.costs.profile.slice
+	if slice == 0 || cores.threads() < float64(cores.units) {
+		start()
+		return
+	}
+	w.after(w.upTo(2*slice), func() {
+		if p.process == p {
+			start()
+		}
+	})
+}
+
 // afterWork has an effect once all that the running call or job has done so far is served.
 func (p *process) afterWork(effect func()) {
 	m := &p.meter
@@ -96,6 +112,17 @@ func (p *process) chargeFlush() {
 func (p *process) chargeMessage(raw []byte) {
 	if costs := p.world.plan.costs; costs != nil {
 		p.meter.extra += costs.ofMessage(len(raw))
+	}
+}
+
+// chargeOffers charges a leader for the transactions in a message that it has read, if there are any.
+func (p *process) chargeOffers(raw []byte) {
+	costs := p.world.plan.costs
+	if costs == nil || costs.profile.offer == 0 {
+		return
+	}
+	if m, err := wire.Decode(raw); err == nil && m.Forward != nil {
+		p.meter.extra += costs.profile.offer * time.Duration(len(m.Forward.Txs)*costs.scale)
 	}
 }
 

@@ -281,6 +281,7 @@ func (e *end) read() {
 		p.call(e.read)
 	}
 	p.chargeMessage(raw)
+	p.chargeOffers(raw)
 	// The engine keeps what it is given, so no two may share it.
 	if err := p.engine.Receive(e.far.owner.id, slices.Clone(raw)); err != nil {
 		e.drop(err.Error())

@@ -285,7 +285,7 @@ func (p *process) inBackground(work, done func()) {
 func (p *process) runJob(usual time.Duration, work, done func()) {
 	w, work := p.world, p.watchingFlushes(work)
 	if w.plan.costs != nil {
-		p.afterWork(func() { p.runAtCost(work, func() { p.call(done) }) })
+		p.afterWork(func() { p.onACore(func() { p.runAtCost(work, func() { p.call(done) }) }) })
 		return
 	}
 	// A block may need several jobs in turn, so slow ones are the exception unless a fault makes them the rule.

@@ -17,6 +17,8 @@ const ownStake = 1000
 
 // A plan is the shape of a run. What happens within that shape is drawn as the run goes.
 type plan struct {
+	// variedLeaders has the seed draw the order of leaders.
+	variedLeaders bool
 	// signersApart gives each record a disk of its own, which outlives the node's.
 	signersApart bool
 	seed         uint64

@@ -15,6 +15,8 @@ type shared struct {
 	limit float64
 	// others counts the threads of other work, which never end and are outside the limit.
 	others float64
+	// stolen is the part of every task's time that the machine's host takes.
+	stolen float64
 	// tasks are in the order in which they will end.
 	tasks []task
 	// served is what a task would have had by the time servedAt, had it been there from the start.
@@ -53,7 +55,7 @@ func (s *shared) threads() float64 { return float64(len(s.tasks)) + s.others }
 
 // speed is the part of a unit that each task gets.
 func (s *shared) speed() float64 {
-	speed := min(1, float64(s.units)/s.threads())
+	speed := min(1, float64(s.units)/s.threads()) * (1 - s.stolen)
 	if s.limit > 0 {
 		speed = min(speed, s.limit/float64(len(s.tasks)))
 	}
