@@ -20,7 +20,7 @@ func TestALongQueueStaysWithALateLeaderUntilItsNodeSkips(t *testing.T) {
 		entry := c.anyBut(late, next)
 		counts := entry.countForwards()
 		c.alsoLose(func(l letter, m *wire.Message) bool {
-			return l.from == late.index && (m.Credit != nil || m.Proposal != nil)
+			return l.from == late.index && m.Proposal != nil
 		})
 		entry.take(c.payments(waiting)...)
 		c.until(func() bool { return counts[next.index] > 0 || entry.isCasting(chain.KindSkip) })

@@ -108,7 +108,7 @@ func TestALeaderThatTakesNothingCostsOneBlock(t *testing.T) {
 func TestABacklogIsSentOnceAHeightHoweverManyRoundsThatTakes(t *testing.T) {
 	c := newCluster(t, 4)
 	first, second := c.leaderOf(0), c.leaderOf(1)
-	entry, txs := c.anyBut(first, second), c.payments(2000)
+	entry, txs := c.anyBut(first, second), c.payments(1000)
 	counts := entry.countForwards()
 	c.alsoLose(func(_ letter, m *wire.Message) bool { return m.Proposal != nil })
 	batch := entry.Check(rawOf(txs), true)
@@ -125,21 +125,6 @@ func TestABacklogIsSentOnceAHeightHoweverManyRoundsThatTakes(t *testing.T) {
 		saved += c.txsIn(height)
 	}
 	require.Equal(t, len(txs), saved)
-}
-
-func TestAQueueLeavesOnlyOnCreditOrByItsShareOfUnusedRoom(t *testing.T) {
-	c, entry, next := duringVotes(t)
-	counts, txs := entry.countForwards(), c.payments(8000)
-	c.alsoLose(func(_ letter, m *wire.Message) bool { return m.Credit != nil })
-	entry.take(txs...)
-	c.reach(4)
-	require.Empty(t, counts)
-	saved := c.txsIn(5)
-	require.Positive(t, saved)
-	require.Less(t, counts[next.index], len(txs)/2)
-
-	c.loses = nil
-	require.Equal(t, len(txs), saved+c.txsIn(6))
 }
 
 func TestWhatAnOverdueBlockMayLackGoesToTheNextLeaderBeforeItIsFinal(t *testing.T) {

@@ -5,7 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/apps/payments"
+	"harbor/chain"
 	"harbor/internal/engine"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/p2p/wire"
 )
 
 func TestAFullNodeRefusesNothingThatItHoldsOrHasSaved(t *testing.T) {
@@ -28,4 +32,19 @@ func TestAFullNodeRefusesNothingThatItHoldsOrHasSaved(t *testing.T) {
 		require.Nil(t, known.Err)
 		require.True(t, known.Copy)
 	}
+}
+
+func TestASendersFloodThatOutlastsTheAllowanceShutsNobodyElseOut(t *testing.T) {
+	c := newCluster(t, 4)
+	m := c.anyBut(c.comingLeader())
+	m.take(c.payments(8000)...)
+	// The leader has next to no room, so the allowance falls far below what the node holds.
+	for _, other := range c.allBut(c.comingLeader()) {
+		require.NoError(t, c.comingLeader().hear(other, &wire.Message{Window: &wire.Window{Rate: 1000}}))
+	}
+	c.reach(4)
+	require.NotNil(t, m.submit(c.payments(1)[0].Raw)[0].Err)
+	body := chain.TxBody{Ledger: c.genesis.Ledger, Guard: chain.Guard{Expiry: m.Now().Add(chain.Minute)}}
+	body.Operations = []chain.Operation{payments.Pay.With(payments.Payment{To: ledgertest.Address("bob"), Amount: 1})}
+	m.take(must(chain.SignTx(c.genesis.Network, ledgertest.Key(ledgertest.Validator(0)), body)))
 }

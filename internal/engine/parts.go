@@ -71,7 +71,7 @@ func (e *Engine) assemble() {
 	env.Peers.OwnRules = min(cmp.Or(c.HostRules, chain.NewestRules), chain.NewestRules)
 	rider := &carry.Rider{Peers: env.Peers, Pace: env.Pace, Work: env.Work}
 	e.env, e.tallies, e.Door = env, new(voting.Tallies), &Door{genesis: c.Genesis, clock: c.Clock}
-	e.window = &flow.Window{Gauge: flow.Gauge{Uptime: env.Uptime}, Peers: env.Peers, Pace: env.Pace, Cores: c.Cores}
+	e.window = &flow.Window{Gauge: flow.Gauge{Uptime: env.Uptime}, Peers: env.Peers, Pace: env.Pace, Machine: c.Machine, ProcessorTime: c.ProcessorTime, FreeBytes: c.Large.Free}
 	e.window.Start()
 	e.dialer = &peerset.Dialer{Peers: env.Peers, Slot: c.Genesis.Slot, Seeds: c.Seeds, WholeSet: c.Signer != nil}
 	e.pipeline = execute.New(execute.Config{

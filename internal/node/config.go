@@ -9,6 +9,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/consumer"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/engine/flow"
 	"harbor/internal/ledger"
 	"harbor/internal/sandbox/shelf"
 	"harbor/light"
@@ -65,8 +66,8 @@ type Config struct {
 	HostRules uint32
 	// FirstStates is the folder from which a provider node serves new ledgers' first states.
 	FirstStates string
-	// Cores, if set, takes how many of its validator's cores the ledger uses, and returns how many it may.
-	Cores   func(used float64) float64
+	// Machine, if set, takes how many cores the ledger uses, and returns what else uses its machine.
+	Machine func(used float64) flow.Machine
 	Blocked []chain.PublicKey
 	Log     *slog.Logger
 

@@ -97,7 +97,7 @@ func (n *Node) startEngine() (err error) {
 		Large: large, FirstState: func() (*state.Tree, error) { return disk.Read(n.config.FirstState, large.LoadFirst) },
 		Genesis: n.config.Genesis, Rules: n.rules, Signer: n.signer, Nonce: drawNonce(), Legacy: n.legacy, TakesShifts: n.config.Shared != nil,
 		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, Tip: n.config.Tip, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
-		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Cores: n.config.Cores, Log: n.config.Log,
+		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Machine: n.config.Machine, ProcessorTime: processorTime, Log: n.config.Log,
 		HostRules: n.config.HostRules, FirstStateFile: n.config.FirstState,
 		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work, Retired: n.isRetired, EndedBy: n.hasEndedBy,
 		LastState: n.config.lastState(), LastHeight: cmp.Or(n.config.Retired, new(Retirement)).Reached,

@@ -1,6 +1,6 @@
 # A flood of a ledger without a fee stops the other nodes on its disk
 
-**Open.** An independent tester (a model) found it, and it was [listed as a limit](../floods-by-design.md). That a free ledger can be filled is one. That it takes the provider's node along has no proof.
+**Fixed,** [as told below](#the-fix). An independent tester (a model) found it, and it was [listed as a limit](../floods-by-design.md). That a free ledger can be filled is one. That it takes the provider's node along has no proof.
 
 **How it shows.** One validator has 12 MiB left. Valid payments come at 4,000 a second to a consumer without a fee. The disk fills, and that validator's node of the provider stops once it has used the 2 MiB that its log had set aside.
 
@@ -29,6 +29,20 @@ A cure should stop a node from taking new blocks while it goes on pruning and fi
 | Prune a free ledger by default | The blocks that it drops may be the last copies |
 | A quota of the file system | The service has no right to set one |
 
-Until it is fixed, approve no ledger without a fee, or set `keep_blocks`.
+## The fix
 
-**Test.** `bugs/run free-ledger-fills-disk` shows it on real processes, and is expected to fail.
+The last GiB of a disk is a reserve. Each node counts the bytes of its own blocks there, less what pruning has given back. Its room is what is free, less twice that. So a flood gets a third of the reserve, and a quiet ledger keeps the rest.
+
+| Room | What the node does |
+| --- | --- |
+| Any | It offers a 64th of it for a block |
+| Under 2 MiB | It refuses new transactions. Those that it has accepted still fit |
+| Under 1 MiB | It offers nothing. If a third of the power does, blocks are empty, and the other nodes refuse transactions after six of those |
+| None, and a quorum has gone on for a 16th of what is free | A consumer's node saves no more blocks, and logs why. It goes on by itself once there is room |
+
+Validators with like disks thus keep making empty blocks, so pruning, snapshots, updates and evidence go on. No node is killed. The provider's node never stops saving, since every other ledger depends on it.
+
+**What is left.** The count is in memory, so each restart gives a flood a third of what is then free. An outvoted node stops pruning too, and is punished for downtime unless its operator makes room.
+A node with room may accept transactions in the six blocks before it learns that a quorum has none. Empty blocks, and a state that grows by more than its blocks' bytes, can still fill a disk in the end.
+
+**Test.** `internal/engine/flow/disk_test.go`. The tester's script passed on real processes, and was then deleted.

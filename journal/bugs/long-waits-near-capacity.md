@@ -1,6 +1,6 @@
 # Just under a machine's capacity, waits are longer than in release 0.3.0
 
-Known from [runs on real processes](../a-late-leader-is-not-dead.md#what-is-left), and first listed as a cost. A model has now repeated it in the simulator. **Open,** and no new fix was tried.
+Known from [runs on real processes](../a-late-leader-is-not-dead.md#what-is-left), and first listed as a cost. A model has now repeated it in the simulator. **Fixed** by [one steady window](../one-steady-window.md).
 
 **How it shows.** Fifteen validators have 0.12 of a core each, and no fault. The table has the p99 of the worst region, in the second 14 s of a steady load.
 
@@ -13,7 +13,7 @@ Known from [runs on real processes](../a-late-leader-is-not-dead.md#what-is-left
 The same seed draws another load in each release, and that of 0.4.0 was lighter. So these runs do not show whether 0.5.0 is worse than 0.4.0.
 The random exam does not notice, since it bounds waits only up to half of what the cores can do.
 
-**Cause.** Not traced. The worst run made 0.93 blocks a second, all in their first round, but they held too little: 842 transactions a second were offered, and 721 saved.
+**Cause.** Credit, and offers that counted waits for a core. The worst run made 0.93 blocks a second, all in their first round, but they held too little: 842 transactions a second were offered, and 721 saved.
 That fits the limits on a leader's offer, which keep a flooded ledger going. [The earlier attempts](../a-late-leader-is-not-dead.md#results) gained throughput under a flood, and nothing in these waits.
 
-**Test.** `TestALoadJustUnderCapacityKeepsWaits` is expected to fail. It allows three slow seeds of twelve, which the runs of 0.3.0 meet.
+**Test.** `TestALoadJustUnderCapacityKeepsWaits` allows three slow seeds of twelve, which the runs of 0.3.0 meet.

@@ -2,15 +2,17 @@ package flow
 
 import (
 	"cmp"
-	"time"
 )
 
 // An Allowance is how many bytes of transactions an entry node may hold and send until the next block.
 type Allowance struct {
 	// Held bounds what it takes from its clients, and Backlog what it takes of those that have waited long.
 	Held, Backlog int
-	// Share is what it may send each leader without credit. Those of all validators add up to three quarters of a block.
-	Share int
+	// Quota is what it may send each leader. Those of all validators add up to about one block.
+	// Share is what it can count on of that. Those add up to three quarters of a block.
+	Quota, Share int
+	// BacklogQuota is what it may send of a backlog besides.
+	BacklogQuota int
 	// Spare is the room that blocks leave unused, and IsFull means that this is next to none.
 	Spare  int
 	IsFull bool
@@ -18,8 +20,8 @@ type Allowance struct {
 	IsOverloaded bool
 	// Sure is what a block would take from it even if every other entry node had a queue too.
 	Sure int
-	// Modest, unless 0, is what a sender may hold without waiting for the longer queues of others.
-	Modest int
+	// IsShortOfWork means that the rules have lately let blocks hold less than their window.
+	IsShortOfWork bool
 }
 
 // An Outcome is what a final block shows an entry node of the room that there is.
@@ -28,14 +30,14 @@ type Outcome struct {
 	Bytes, Saved int
 	// Left is the size of this node's fresh transactions that were in time for the block, and still wait.
 	Left int
+	// WasCut means that it lacks some of what this node had sent its leader.
+	WasCut bool
 	// Spare is the room for which its leader says that it had nothing fresh.
 	Spare int
 	// WasSkipped means that its first round was.
 	WasSkipped bool
 	// IsExhausted means that the rules left it no room, as when its work has run out, whatever its leader says of bytes.
 	IsExhausted bool
-	// Took is the time from the start of its round until it was saved, or 0 if that says nothing of the pace.
-	Took time.Duration
 }
 
 // A share is what an entry node remembers of recent blocks. Each figure fades by a quarter with each block, so a leader
@@ -47,14 +49,10 @@ type share struct {
 	saved, bytes float64
 	// excess counts the recent full blocks that no lost turn explains, and is negative after such a turn. Other blocks let it fade.
 	excess int
+	// shut counts the leaders in a row that have had no room at all.
+	shut int
 	// fitted is the size of the last block that was exhausted, or 0. It doubles with each block that is not.
 	fitted int
-}
-
-// LaterBytes is how much a block of this leader should hold at a later height. The offers for that have not come yet,
-// so it goes by what other leaders have reported too.
-func (w *Window) LaterBytes(now time.Duration) int {
-	return min(w.BlockBytes(0, now), max(w.share.window, leastBlockBytes))
 }
 
 // allow takes a final block, and returns the new allowance.
@@ -76,6 +74,8 @@ func (w *Window) allow(last Outcome) Allowance {
 	if last.Left > share {
 		sure = max(int(s.saved/4), share)
 	}
+	// What it has beyond an equal part lasts only until the others have queues too.
+	sure -= max(sure-window/members, 0) * 2 / 3
 	// An offer may rest on a link that was timed long ago. As TCP does after a pause, the door goes by what blocks have carried.
 	sure = min(sure, max(provenGrowth*max(last.Saved, int(s.saved/4), max(last.Bytes, int(s.bytes/4))/members), w.unprovenBytes()/members, 1))
 	spare := max(reported, s.window/4-last.Bytes, 0) * max(expected-last.Left, 0) / expected
@@ -89,11 +89,36 @@ func (w *Window) allow(last Outcome) Allowance {
 		Held: int(float64(min(expected+spare, s.window)) * blocksUnderWay), Share: share, Sure: sure,
 		Spare: window - last.Bytes, IsFull: last.Bytes > window/2 && reported < window/8, IsOverloaded: s.excess >= overloadAt,
 	}
+	a.Quota = min(s.quota(last, window, spare, members), w.carriableBytes())
+	a.BacklogQuota = a.Quota
+	// One block that got through on a slow link must not open the door to a minute's worth of such blocks.
+	a.Held = min(a.Held, max(unprovenHeld, 2*w.carriableBytes()))
 	// Where one node has a backlog many do, so it counts on no spare room. Full blocks take little of it.
 	if a.Backlog = int(float64(expected) * blocksUnderWay); a.IsFull {
-		a.Backlog /= 4
+		a.Backlog, a.BacklogQuota = a.Backlog/4, a.Quota/8
+	}
+	if s.shut++; last.Bytes+last.Spare > 0 {
+		s.shut = 0
+	}
+	// The door shuts while there is still room for what it has let in.
+	if w.disk.blockBytes() < leastBlockBytes || s.shut >= blocksToDrain {
+		a.Held, a.Backlog = 0, 0
 	}
 	return s.withinRules(a, last, members)
+}
+
+// busiestEntries is among how many entry nodes a new load is taken to be spread, however many there are.
+const busiestEntries = 32
+
+// quota scales the node's part of recent blocks up to a whole window, or gives it an equal part. So idle room goes to
+// whoever has work, and no message is needed for that.
+func (s *share) quota(last Outcome, window, spare, members int) int {
+	quota := max(int(float64(window)*s.saved/max(s.bytes, 1)), window/members, spare/busiestEntries)
+	// A leader takes least from those who send most. So nodes that send more while all is taken soon have even parts.
+	if last.Spare == 0 && !last.WasCut {
+		return quota * 5 / 4
+	}
+	return quota
 }
 
 const (
@@ -101,9 +126,16 @@ const (
 	provenGrowth = 2
 	// unprovenRate, in bytes a second, is what a ledger is taken to carry before its blocks have shown more.
 	unprovenRate = 256 << 10
+	// unprovenHeld, about 14,000 payments, is what a node of a quiet ledger takes at once.
+	unprovenHeld = 2 << 20
 )
 
 func (w *Window) unprovenBytes() int { return int(unprovenRate * w.Pace.Period().Seconds()) }
+
+// carriableBytes is what a node may send for one block on the word of recent blocks alone.
+func (w *Window) carriableBytes() int {
+	return max(w.unprovenBytes(), 2*provenGrowth*w.carried, leastBlockBytes)
+}
 
 // exhaustedBlocksHeld is a queue that is saved well within a minute.
 const exhaustedBlocksHeld = 12
@@ -118,7 +150,7 @@ func (s *share) withinRules(a Allowance, last Outcome, members int) Allowance {
 	if s.fitted > 0 {
 		part := max(int(float64(s.fitted)*s.saved/max(s.bytes, 1)), s.fitted/members, 1)
 		a.Sure, a.Held = min(a.Sure, part), min(a.Held, part*exhaustedBlocksHeld)
-		a.Backlog, a.Modest = min(a.Backlog, a.Held), part
+		a.Backlog, a.IsShortOfWork = min(a.Backlog, a.Held), true
 	}
 	return a
 }

@@ -23,8 +23,12 @@ const mega = 1_000_000
 // A rig is the window of the first of ten equal validators, whose blocks take a second.
 type rig struct {
 	Window
-	now     time.Duration
+	now time.Duration
+	// spent is the processor time of its jobs, each of which also waits stretch times as long for a core.
+	spent   time.Duration
+	stretch float64
 	machine Machine
+	free    int64
 	network network
 }
 
@@ -46,13 +50,17 @@ func newRig(t require.TestingT) *rig {
 	}
 	set, err := chain.NewSet(members)
 	require.NoError(t, err)
-	r := &rig{machine: Machine{Cores: 1, Ledgers: 1}}
+	r := &rig{machine: Machine{Cores: 1, Ledgers: 1}, spent: time.Second}
 	r.Window = Window{
 		Gauge: Gauge{Uptime: func() time.Duration { return r.now }}, Peers: peerset.New(&r.network, 0), Pace: pace.New(),
-		Cores: func(used float64) float64 { return r.machine.Grant(used) },
+		Machine: func(float64) Machine { return r.machine }, ProcessorTime: func() time.Duration { return r.spent },
+		FreeBytes: func() int64 { return r.free },
 	}
 	r.Start()
 	r.Pace.SetInterval(time.Second)
+	for range 7 {
+		r.Pace.Observe(0)
+	}
 	r.Peers.Seat(set, 0)
 	for i, member := range set.Members()[1:] {
 		r.Peers.Add(peer.ID{byte(i)}, []chain.PublicKey{member.Key}, 0)
@@ -64,7 +72,8 @@ func newRig(t require.TestingT) *rig {
 func (r *rig) work(blocks, bytes int, speed float64) {
 	for range blocks {
 		r.Running(func(_, done func()) {
-			r.now += time.Duration(float64(bytes+fixedBytes) / speed * float64(time.Second))
+			spent := float64(bytes+fixedBytes) / speed * float64(time.Second)
+			r.now, r.spent = r.now+time.Duration(spent*(1+r.stretch)), r.spent+time.Duration(spent)
 			done()
 		})(nil, func() {})
 		r.Count(bytes)
@@ -84,19 +93,19 @@ func TestAMinorityCanMoveABlockOnlyAmongHonestOffers(t *testing.T) {
 		r.work(5, mega, 100*mega)
 		honest := rapid.SliceOfN(rapid.Uint32Range(2*mega, 10*mega), 6, 6).Draw(t, "honest")
 		r.hear(append(rapid.SliceOfN(rapid.Uint32(), 3, 3).Draw(t, "faulty"), honest...)...)
-		require.GreaterOrEqual(t, r.BlockBytes(0, r.now), 2*mega*4/5)
-		require.LessOrEqual(t, r.BlockBytes(0, r.now), 10*mega*4/5)
+		require.GreaterOrEqual(t, r.BlockBytes(0, r.now), 2*mega)
+		require.LessOrEqual(t, r.BlockBytes(0, r.now), 10*mega)
 	})
 }
 
-func TestABlockTakesFourFifthsOfWhatExactlyAQuorumOffers(t *testing.T) {
+func TestABlockTakesWhatExactlyAQuorumOffers(t *testing.T) {
 	r := newRig(t)
 	r.work(5, mega, 100*mega)
 	require.Equal(t, r.OwnBytes(), r.BlockBytes(0, r.now), "nobody has offered anything")
 	r.hear(1*mega, 2*mega, 3*mega, 5*mega, 6*mega, 7*mega, 8*mega, 9*mega, 10*mega)
-	require.Equal(t, 4*mega, r.BlockBytes(0, r.now))
-	require.Equal(t, 2*mega, r.BlockBytes(1, r.now))
-	require.Equal(t, 1*mega, r.BlockBytes(100, r.now))
+	require.Equal(t, 5*mega, r.BlockBytes(0, r.now))
+	require.Equal(t, 5*mega/2, r.BlockBytes(1, r.now))
+	require.Equal(t, 5*mega/4, r.BlockBytes(100, r.now))
 	r.now += time.Minute
 	r.work(1, mega, 100*mega)
 	require.Equal(t, r.OwnBytes(), r.BlockBytes(0, r.now), "old offers are forgotten")
@@ -107,7 +116,7 @@ func TestWhateverIsOfferedABlockFitsTheLargestTransactionAndTheProtocolsLimit(t 
 		r := newRig(t)
 		r.Pace.SetInterval(time.Duration(rapid.IntRange(10, 10_000).Draw(t, "interval")) * time.Millisecond)
 		r.work(5, mega, rapid.Float64Range(1000, 1000*mega).Draw(t, "speed"))
-		r.hear(slices.Repeat([]Rate{rapid.Uint32().Draw(t, "offer")}, 9)...)
+		r.hear(slices.Repeat([]Rate{rapid.Uint32Min(noRoom+1).Draw(t, "offer")}, 9)...)
 		bytes := r.BlockBytes(rapid.IntRange(0, 100).Draw(t, "failed"), r.now)
 		require.GreaterOrEqual(t, bytes, chain.MaxTxBytes)
 		require.LessOrEqual(t, bytes, chain.MaxBlockTxBytes)
@@ -118,7 +127,7 @@ func TestSlowMachinesGetSmallBlocks(t *testing.T) {
 	r := newRig(t)
 	r.work(5, 200_000, 300_000)
 	r.hear(slices.Repeat([]Rate{r.Offered()}, 9)...)
-	require.InEpsilon(t, 240_000*jobsShare, r.BlockBytes(0, r.now), 0.1)
+	require.InEpsilon(t, 240_000, r.BlockBytes(0, r.now), 0.1)
 }
 
 func TestLatenessDoesNotMakeBlocksLarger(t *testing.T) {
@@ -129,17 +138,7 @@ func TestLatenessDoesNotMakeBlocksLarger(t *testing.T) {
 		for range 7 {
 			r.Pace.Observe(took)
 		}
-		require.Equal(t, onTime, r.BlockBytes(0, r.now))
-	}
-}
-
-func TestAnIdleSpellLeavesTheProvenSpeed(t *testing.T) {
-	for _, speed := range []float64{mega / 2, 10 * mega} {
-		r := newRig(t)
-		r.work(5, int(speed), speed)
-		busy := r.Offered()
-		r.work(100, 0, 100_000)
-		require.Equal(t, busy, r.Offered())
+		require.LessOrEqual(t, r.BlockBytes(0, r.now), onTime)
 	}
 }
 
@@ -183,65 +182,13 @@ func TestOnlyTwoSlowTrialsInARowLowerAProvenRate(t *testing.T) {
 	r := newRig(t)
 	r.work(5, mega, 100*mega)
 	r.trial(allAfter(10 * time.Millisecond))
-	require.InEpsilon(t, 100*mega*jobsShare, r.Offered(), 0.01, "so short a delay sets no limit")
+	require.InEpsilon(t, 100*mega*mostWorking, r.Offered(), 0.01, "so short a delay sets no limit")
 	r.trial(allAfter(900 * time.Millisecond))
 	require.InEpsilon(t, 9*mega*linkShare, r.Offered(), 0.01)
 	r.trial(allAfter(900 * time.Millisecond))
 	require.InEpsilon(t, mega/10*linkShare, r.Offered(), 0.01)
 	r.trial(allAfter(45 * time.Millisecond))
 	require.InEpsilon(t, 2*mega*linkShare, r.OfferAfterBlock(), 0.01)
-}
-
-func TestOneOddBlockLowersAnOfferOnceAndNeverRaisesIt(t *testing.T) {
-	r := newRig(t)
-	r.work(5, mega, 10*mega)
-	usual := r.Offered()
-	require.InEpsilon(t, 10*mega*jobsShare, usual, 0.01)
-	r.work(2, 20*mega, 1000*mega)
-	require.InEpsilon(t, usual, r.Offered(), 0.01)
-	r.work(1, mega, mega)
-	require.InEpsilon(t, usual/10, r.Offered(), 0.07)
-	r.work(1, mega, 10*mega)
-	require.InEpsilon(t, usual, r.Offered(), 0.01)
-}
-
-func TestTheFirstLargeBlockOutweighsTheEmptyOnesBeforeIt(t *testing.T) {
-	r := newRig(t)
-	r.work(5, 0, mega)
-	r.work(1, fullWeight, 10*mega)
-	require.InEpsilon(t, 10*mega*jobsShare, r.Offered(), 0.01)
-}
-
-func TestABurstEarnsALargerOfferWhileItStreams(t *testing.T) {
-	r := newRig(t)
-	r.machine = Machine{Cores: 4, Ledgers: 13, Others: 0.6}
-	r.work(5, 300_000, 7*mega)
-	first, due := r.Offered(), r.now+500*time.Millisecond
-	require.InEpsilon(t, 7*mega*2*4/13*jobsShare, first, 0.01)
-	r.Count(100_000)
-	require.Zero(t, r.Raise(due, r.now), "a calm block costs no message")
-	r.Count(1_400_000)
-	require.InEpsilon(t, 7*mega, r.Raise(due, r.now), 0.01)
-	require.Zero(t, r.Raise(due, r.now))
-}
-
-func TestLedgersThatBurstTogetherShareTheMachine(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		uses := rapid.SliceOfN(rapid.Float64Range(0, 4), 1, chain.MaxLedgers).Draw(t, "uses")
-		var all, needed float64
-		for _, used := range uses {
-			all += used
-		}
-		equal := 4 / float64(len(uses))
-		for _, used := range uses {
-			granted := Machine{Cores: 4, Ledgers: len(uses), Others: all - used}.Grant(used)
-			require.GreaterOrEqual(t, granted, equal*0.999, "a ledger starves")
-			if granted > equal*1.001 {
-				needed += granted
-			}
-		}
-		require.LessOrEqual(t, needed, 4.001, "more is lent than there is")
-	})
 }
 
 func TestAnEntryNodeHoldsLittleMoreThanFullBlocksTakeFromIt(t *testing.T) {
@@ -270,20 +217,6 @@ func TestSpareRoomOpensNoDoorBehindWhichTransactionsWereLeft(t *testing.T) {
 	require.InEpsilon(t, held(0)/6, held(mega), 0.01)
 }
 
-func TestAllThatIsSentUnaskedFitsInOneBlock(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		saved, bytes, unasked := rapid.SliceOfN(rapid.IntRange(0, mega), 10, 10).Draw(t, "saved"), 0, 0
-		for _, each := range saved {
-			bytes += each
-		}
-		spare := rapid.IntRange(0, 10*mega).Draw(t, "spare")
-		for _, each := range saved {
-			unasked += newRig(t).OnFinal(Outcome{Bytes: bytes, Saved: each, Spare: spare}).Share
-		}
-		require.LessOrEqual(t, unasked, max(bytes+spare, leastBlockBytes))
-	})
-}
-
 func TestLostPacketsDoNotLowerARateThatWasReachedTwice(t *testing.T) {
 	r := newRig(t)
 	r.work(5, mega, 100*mega)
@@ -307,9 +240,6 @@ func TestALateLeaderTakesAWholeWindowOnlyWhileTheLoadFits(t *testing.T) {
 	}
 	roomy, full, skipped := Outcome{Bytes: mega, Spare: mega}, Outcome{Bytes: mega}, Outcome{Bytes: mega, WasSkipped: true}
 	require.InDelta(t, 1, partAfter(20, roomy), 0.01)
-	r.Demand = overloadAt * mega
-	require.InDelta(t, 0.5, partAfter(0, roomy), 0.01, "a flood shows before its first block")
-	r.Demand = 0
 	partAfter(1, skipped)
 	require.InDelta(t, 1, partAfter(blocksToDrain, full), 0.01)
 	require.InDelta(t, 0.5, partAfter(20, full), 0.01)

@@ -27,7 +27,7 @@ func (w *Window) Time(burst []outbox.Letter) []outbox.Letter {
 	// the link, all would widen theirs to the full, and keep it full for half a minute.
 	w.uplink.isCrowded = w.uplink.proven == 0 && w.Pace.WasQueued()
 	w.timedUsual = min(w.timedUsual, w.Pace.Usual())
-	if burst = w.uplink.send(burst, now-w.uplink.sentAt >= w.trialGap(), now); w.uplink.sentAt == now {
+	if burst = w.uplink.send(burst, now-w.uplink.sentAt >= w.trialGap(len(burst) > 0), now); w.uplink.sentAt == now {
 		w.timedBytes, w.timedUsual = max(w.bytes, w.lastBytes), w.Pace.Usual()
 	}
 	return burst
@@ -43,10 +43,10 @@ func (w *Window) needsBareTrial(now time.Duration) bool {
 }
 
 // trialGap is how long after one trial the next is worth its messages.
-func (w *Window) trialGap() time.Duration {
+func (w *Window) trialGap(hasShards bool) time.Duration {
 	u, period, bytes := &w.uplink, w.Pace.Period(), max(w.bytes, w.lastBytes)
 	nearsLimit := bytes > w.bytesAt(linkOffer(u.limit))/2
-	outgrowsProof := bytes > 2*w.timedBytes && bytes > w.bytesAt(linkOffer(u.proven))/4
+	outgrowsProof := bytes > 2*w.timedBytes && bytes > w.bytesAt(linkOffer(u.proven))/4 || hasShards && bytes > w.carriableBytes()/2
 	switch {
 	case u.isAwaited():
 		// Another would only queue behind it. But faulty peers may be keeping their answers, so the wait has an end.
@@ -66,18 +66,27 @@ func (w *Window) trialGap() time.Duration {
 	}
 }
 
+// ProvenBytes is the most that this leader sends of a block just now. Links may have slowed since they were last full, and
+// a block that they cannot carry stops the ledger. So one that outgrows those before it waits for a trial of its first parts.
+func (w *Window) ProvenBytes(now time.Duration) int {
+	if u := &w.uplink; u.provenAt > 0 && now-u.provenAt <= 2*w.Pace.Period() {
+		return max(w.carriableBytes(), w.bytesAt(linkOffer(u.proven)))
+	}
+	return w.carriableBytes()
+}
+
 // OnProbed takes a peer's answer to a probe.
 func (w *Window) OnProbed(p *peerset.Peer, number uint32) {
 	if w.uplink.onAnswer(p, number, w.Uptime()); w.uplink.conclude(w.Uptime()) {
-		w.offered, w.stale = min(w.offered, linkOffer(w.uplink.limit)), true
+		w.offered, w.most, w.stale = min(w.offered, linkOffer(w.uplink.limit)), min(w.most, linkOffer(w.uplink.limit)), true
 	}
 }
 
 // linkShare is how much of its uplink a node offers. A block's shards are a third larger than it is, and can leave
 // only between the parent's end and the due time.
-const linkShare = 0.55
+const linkShare = 0.44
 
-func linkOffer(rate float64) Rate { return Rate(min(max(rate*linkShare, 1), mostOffer)) }
+func linkOffer(rate float64) Rate { return Rate(min(max(rate*linkShare, noRoom+1), mostOffer)) }
 
 // Sending is how long so many bytes take to leave this node, as far as its uplink is known to have a limit.
 func (w *Window) Sending(bytes int) time.Duration {

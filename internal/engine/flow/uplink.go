@@ -24,6 +24,8 @@ type uplink struct {
 
 	// limit is in bytes a second, and is mostOffer until a burst has queued. The node has been seen to reach proven.
 	limit, proven float64
+	// provenAt is when the last trial that has ended began.
+	provenAt time.Duration
 	// rates are those of the last trials that queued, the newest first.
 	rates [6]float64
 	// isInDoubt means that the last trial fell far short of the one before, and isRising that it went well beyond.
@@ -78,7 +80,8 @@ func (u *uplink) send(burst []outbox.Letter, tries bool, now time.Duration) []ou
 		each, copies = letter.Message.BlockBytes(), copies+len(letter.To)
 	}
 	u.queued, u.queuedAt = max(u.queued-u.limit*(now-u.queuedAt).Seconds(), 0)+float64(each*copies), now
-	if !tries || len(burst) > 0 && each*copies < leastBlockBytes/2 {
+	// A limit that is too low keeps bursts small, so those must do to correct it.
+	if !tries || len(burst) > 0 && float64(each*copies) < min(leastBlockBytes/2, u.limit/16) {
 		return burst
 	}
 	if u.isAwaited() {
@@ -184,6 +187,7 @@ func (u *uplink) conclude(now time.Duration) bool {
 			}
 			// Great distance passes for a crowd, and the least padding queues on hardly any link. Such a node counts on what it has seen.
 			isCutShort := u.isBare && u.isCrowded && isFar
+			u.provenAt = u.sentAt
 			u.take(passed/max(each.delay, shortestBusy).Seconds(), isCutShort || each.delay > jitter+2*u.handing)
 			return true
 		}

@@ -1,10 +1,9 @@
 // Package flow decides how much a block takes. There is one rule: a block holds what a quorum has said
 // that it can finish on time.
 //
-// Each validator times its own work on blocks, and offers the rate that its share of the machine and its
-// uplink would sustain. The offer goes to the next leader with the commit, as a window does in TCP, and again if it
-// grows while that leader streams. Nothing here reads the host, so a container's limit, another tenant
-// and a slow core all show in the same way: as work that takes longer.
+// Each validator offers the least that four things allow: its share of the cores (cores.go), the time that its
+// jobs take (gauge.go), its links (uplink.go) and its disk (disk.go). The offer goes to the next leader with the commit, as a window
+// does in TCP, and again if it grows while that leader streams. Entry nodes share the window out (allowance.go).
 package flow
 
 import (
@@ -25,8 +24,14 @@ const (
 	firstSpeed = 1280 << 10
 	// leastBlockBytes lets the largest transaction through whatever is offered, beside one of a backlog.
 	leastBlockBytes = 2 * chain.MaxTxBytes
-	// jobsShare is how much of its cores a node offers. The rest is for its messages, which the Gauge does not see.
-	jobsShare = 0.66
+	// busyShare is how much of its cores a ledger fills for good. Waits for a core grow steeply beyond it.
+	busyShare = 0.88
+	// leastShare is the part of its time that a ledger's jobs may take, whatever else its node does. Against other programs it is up to three times that.
+	leastShare = 1.0 / 8
+	// mostWorking is the part of a period that checking or running a block may take. The rest is a slower validator's slack.
+	mostWorking = 0.8
+	// noRoom is the offer of a node whose disk is full. One of 0 would be none at all.
+	noRoom    = 1
 	mostOffer = 1 << 30
 	// offerLasts is in periods. A leader hears from every validator within one.
 	offerLasts = 4
@@ -37,21 +42,28 @@ type Window struct {
 	Gauge
 	Peers *peerset.Set
 	Pace  *pace.Pace
-	// Cores takes how many cores the ledger uses, and returns how many it may.
-	Cores func(used float64) float64
-	// Demand is the bytes of fresh transactions for which entry nodes have asked this node, as the leader of the open turn.
-	Demand int
+	// Machine takes how many cores the ledger uses. ProcessorTime is what its whole process has used.
+	Machine       func(used float64) Machine
+	ProcessorTime func() time.Duration
+	// FreeBytes returns the room that is left on the node's disk, or 0 if that is not known.
+	FreeBytes func() int64
 
-	granted float64
-	uplink  uplink
-	brake   brake
-	share   share
+	price  price
+	uplink uplink
+	disk   disk
+	share  share
+	// granted is the ledger's share of the cores, and steady the bytes a second that this sustains.
+	granted, steady float64
+	// unused is the bytes that blocks have lately left of that, up to one block's.
+	unused float64
+	// most is the rate that one block may have, whatever the shares.
+	most Rate
 	// offered is this node's newest offer.
 	offered Rate
 	// mostOffered is the largest offer that a leader may still go by.
 	mostOffered Rate
-	// lastBytes is the size of the newest block.
-	lastBytes int
+	// lastBytes is the size of the newest block, and carried that of the largest, which fades.
+	lastBytes, carried int
 	// timedBytes and timedUsual are the size and pace of blocks at the last trial of the uplink.
 	timedBytes int
 	timedUsual time.Duration
@@ -66,17 +78,23 @@ type Window struct {
 func (w *Window) Start() {
 	w.uplink = uplink{peers: w.Peers, uptime: w.Uptime, limit: mostOffer}
 	w.perCore = speed{current: firstSpeed, proven: firstSpeed}
-	w.peak, w.offered, w.mostOffered, w.granted, w.stale = w.perCore, firstSpeed, firstSpeed, 1, true
+	w.peak, w.offered, w.mostOffered, w.most, w.granted, w.stale = w.perCore, firstSpeed, firstSpeed, firstSpeed, 1, true
 }
 
 // OnFinal takes a final block, and returns what the node may take from its clients and send until the next.
 func (w *Window) OnFinal(last Outcome) Allowance {
+	// A block that came whole had no parts to count.
+	if missed := last.Bytes - w.bytes; missed > 0 {
+		w.price.bytes += float64(missed)
+	}
+	w.disk.take(w.FreeBytes(), last.Bytes, w.Uptime())
 	w.OfferAfterBlock()
-	if period := w.Pace.Period(); w.brake.take(w.Work(last.Bytes), last.Took, period) {
-		w.offer(w.bytes, period)
+	if last.WasSkipped {
+		w.unused = w.steady * w.Pace.Period().Seconds()
 	}
 	w.restart()
 	w.concluded, w.lastBytes, w.mostOffered = false, last.Bytes, max(w.offered, w.mostOffered/8*7)
+	w.carried = max(last.Bytes, w.carried*3/4)
 	return w.allow(last)
 }
 
@@ -86,6 +104,9 @@ func (w *Window) OfferAfterBlock() Rate {
 		w.concluded = true
 		w.uplink.conclude(w.Uptime())
 		w.sample(w.Pace.Period())
+		w.price.take(w.bytes, w.ProcessorTime())
+		steady := w.steady * w.Pace.Period().Seconds()
+		w.unused = min(max(w.unused+steady-float64(w.bytes), 0), steady)
 		w.offer(w.bytes, w.Pace.Period())
 	}
 	return w.offered
@@ -96,21 +117,29 @@ func (w *Window) Offered() Rate { return w.offered }
 
 // offer returns what this node can take, given that so many bytes have just come in a span of time.
 func (w *Window) offer(bytes int, span time.Duration) Rate {
-	perCore := w.perCore.current
-	w.granted = w.Cores(float64(bytes) / span.Seconds() / perCore)
-	w.offered, w.stale = Rate(min(perCore*w.cores()*jobsShare*(1-w.brake.held), w.peak.current, float64(linkOffer(w.uplink.limit)))), true
+	period, perCore := w.Pace.Period(), w.price.perCore(w.perCore.current)
+	used := float64(bytes+fixedBytes) / span.Seconds() / perCore
+	machine := w.Machine(used)
+	share, all := machine.Grant(used)
+	// Other programs, or this node's readers, may leave nothing idle. Blocks still get some time then, and their jobs show how much.
+	least := w.perCore.current * leastShare * (1 + 2*machine.Foreign/machine.Cores) * min(machine.Cores*share/all, 1)
+	w.granted, w.steady = share, max(perCore*share*busyShare-fixedBytes/period.Seconds(), least)
+	// While a block waits for its leader and its votes, a ledger cannot use a machine that it has to itself.
+	unhindered := min(max(1.25-w.Pace.Usual().Seconds()/period.Seconds(), 0.5), 1)
+	byCores := min(max(perCore*all, 2*least), w.peak.current*mostWorking) * unhindered
+	w.most = Rate(max(min(byCores, float64(linkOffer(w.uplink.limit)), float64(w.disk.blockBytes())/period.Seconds()), noRoom+1))
+	if w.disk.blockBytes() < leastBlockBytes/2 {
+		w.most = noRoom
+	}
+	w.offered, w.stale = Rate(min(w.steady+w.unused/period.Seconds(), float64(w.most))), true
 	w.mostOffered = max(w.mostOffered, w.offered)
 	return w.offered
 }
 
-// cores returns how many cores fresh transactions may count on. Where ledgers share one, the Gauge has already seen part
-// of the others' work as slowness. So a share of under one core counts twice.
-func (w *Window) cores() float64 { return max(w.granted, min(2*w.granted, 1)) }
-
 // BacklogBytes is how far a backlog may fill a block with some window. When a region returns every ledger has one, so it
-// keeps to the ledger's plain share of the cores. It leaves a quarter of that too, or fresh transactions would be late.
+// keeps to what the ledger can sustain. It leaves a quarter of that too, or fresh transactions would be late.
 func (w *Window) BacklogBytes(window int) int {
-	return max(int(float64(window)*w.granted/w.cores()*3/4), min(window, leastBlockBytes))
+	return max(min(window, w.bytesAt(Rate(min(w.steady, mostOffer))))*3/4, min(window, leastBlockBytes))
 }
 
 // Raise returns a larger offer if the block that is streaming, due at an uptime, has both earned and
@@ -136,11 +165,14 @@ func (w *Window) Hear(p *peerset.Peer, offer Rate, now time.Duration) {
 // BlockBytes is how much a block of this leader may hold, after so many at its height that were too slow.
 // A validator that has made no offer counts as being like this one.
 //
-// It is four fifths of what a quorum has offered: to wait for more would give a minority a veto, and
+// It is what a quorum has offered: to wait for more would give a minority a veto, and
 // fewer could not finish the block. Each of the first two failures may halve it, in case its size was the cause.
 func (w *Window) BlockBytes(failed int, now time.Duration) int {
 	if w.stale {
 		w.agreed, w.stale = w.quorumOffer(now), false
+	}
+	if w.agreed == noRoom {
+		return 0
 	}
 	bytes := w.bytesAt(w.agreed)
 	if failed > 0 {
@@ -149,11 +181,11 @@ func (w *Window) BlockBytes(failed int, now time.Duration) int {
 	return max(bytes, leastBlockBytes)
 }
 
-// overloadAt is how many full blocks, past or asked for, show that the load does not fit.
+// overloadAt is how many full blocks show that the load does not fit.
 const overloadAt = 2
 
-// IsOverloaded reports whether the load does not fit blocks with some window, as the leader of the open turn sees it.
-func (w *Window) IsOverloaded(window int) bool { return w.Demand/window+w.share.excess >= overloadAt }
+// IsOverloaded reports whether the load does not fit blocks.
+func (w *Window) IsOverloaded() bool { return w.share.excess >= overloadAt }
 
 // AtOnce is how much of a window a leader may take that starts late, or follows a failed round.
 //
@@ -162,7 +194,7 @@ func (w *Window) IsOverloaded(window int) bool { return w.Demand/window+w.share.
 //
 // A minority can feign an overload, which leaves that half. Or it can lose its own turn, which buys a few blocks of a size that a quorum has offered.
 func (w *Window) AtOnce(window int) int {
-	if w.IsOverloaded(window) {
+	if w.IsOverloaded() {
 		return window / 2
 	}
 	return max(window-int(time.Duration(window)*2*w.Sending(window)/w.Pace.Period()), window/2)
@@ -179,7 +211,7 @@ func (w *Window) CheckedBytes(failed int) int {
 func (w *Window) OwnBytes() int { return w.bytesAt(w.offered) }
 
 func (w *Window) bytesAt(offer Rate) int {
-	bytes := float64(offer/5*4) * w.Pace.Period().Seconds()
+	bytes := float64(offer) * w.Pace.Period().Seconds()
 	return min(max(int(bytes), leastBlockBytes), chain.MaxBlockTxBytes)
 }
 
@@ -210,7 +242,7 @@ func (w *Window) quorumOffer(now time.Duration) Rate {
 	for _, s := range shares {
 		if power += s.power; set.IsQuorum(power) {
 			// The leader runs the block too, and no quorum can do without it.
-			return min(s.offer, w.offered)
+			return min(s.offer, w.most)
 		}
 	}
 	return 0

@@ -2,12 +2,11 @@
 // gossip: a transaction goes to the first leader whose block it can still reach, and to a later one only
 // if that block turns out to lack it.
 //
-// An entry node sends its usual traffic unasked. For more it needs the leader's credit (purse.go), and a leader
-// grants about one block in all (credit.go). So however much clients bring, links carry little that no block takes.
+// An entry node asks nobody. It sends each leader up to a quota, which follows from what recent blocks took of it
+// (quota.go). So however much clients bring, links carry little that no block takes.
 package forward
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -59,12 +58,6 @@ type Forwarder struct {
 	allowance flow.Allowance
 	// backlogRests means that some of a backlog was sent in vain at this height. It can wait for the next.
 	backlogRests bool
-	// denials counts the full blocks in a row for which the node has asked in vain. It next asks for the block at asksFrom.
-	denials  int
-	asksFrom uint64
-	// arrivals is the bytes a second that clients have lately brought, as of arrivalsAt.
-	arrivals   float64
-	arrivalsAt time.Duration
 	// via is the validator through which a node outside the set goes at this height.
 	via *peerset.Peer
 }
@@ -75,18 +68,11 @@ type batch struct {
 	to      []chain.PublicKey
 	entries []*mempool.Entry
 	// carrier has had them too, unless it is nil.
-	carrier        *peerset.Peer
-	fresh, backlog purse
-	// isAimed is false while its leaders have only been asked for credit.
-	isAimed bool
+	carrier *peerset.Peer
+	// fresh and backlog are the bytes of entries.
+	fresh, backlog int
 	// isAdopted means that it went to no leader, but to a validator that was asked to see to it.
 	isAdopted bool
-}
-
-// Own is what a node has for a block that it leads itself.
-type Own struct {
-	Entries []*mempool.Entry
-	Demands []wire.Credit
 }
 
 type delivered struct {
@@ -106,34 +92,32 @@ const (
 
 // New returns a forwarder that has sent nothing.
 func New(config Config) *Forwarder {
-	return &Forwarder{Config: config, allowance: flow.Allowance{Held: chain.MaxBlockTxBytes, Share: chain.MaxTxBytes}, delivered: map[delivered]bool{}}
+	return &Forwarder{Config: config, allowance: flow.Allowance{Held: chain.MaxBlockTxBytes, Share: chain.MaxTxBytes, Quota: chain.MaxTxBytes, BacklogQuota: chain.MaxTxBytes}, delivered: map[delivered]bool{}}
 }
 
 // OnFinal takes a final block, and how much may go to one leader from now on.
 func (f *Forwarder) OnFinal(height uint64, allowance flow.Allowance) {
-	f.backOff(height, allowance)
 	f.takeBack(func(b *batch) bool { return b.height <= height })
 	clear(f.delivered)
 	f.via, f.allowance, f.backlogRests = nil, allowance, false
-}
-
-// OnCredit takes a grant from the validator in a seat.
-func (f *Forwarder) OnCredit(seat int, credit wire.Credit) {
-	for _, b := range slices.Backward(f.sent) {
-		if at := slices.Index(b.to, f.keyOf(seat)); at >= 0 && b.height == credit.Height {
-			b.purseFor(credit.Backlog).onCredit(at, int(credit.Bytes))
-			f.notBefore = 0
-			return
-		}
-	}
 }
 
 // HasSent reports whether fresh transactions that had come by some uptime have gone to the leaders of a height.
 func (f *Forwarder) HasSent(height uint64, by time.Duration) bool {
 	wasInTime := func(entry *mempool.Entry) bool { return entry.Arrived <= by }
 	return slices.ContainsFunc(f.sent, func(b *batch) bool {
-		return b.height == height && b.fresh.sent > 0 && slices.ContainsFunc(b.entries, wasInTime)
+		return b.height == height && b.fresh > 0 && slices.ContainsFunc(b.entries, wasInTime)
 	})
+}
+
+// Sent returns the bytes that have gone to the leaders of a height.
+func (f *Forwarder) Sent(height uint64) (bytes int) {
+	for _, b := range f.sent {
+		if b.height == height {
+			bytes += b.fresh + b.backlog
+		}
+	}
+	return bytes
 }
 
 // OnLinked sends again what an earlier link to the same validator may have lost.
@@ -153,7 +137,7 @@ func (f *Forwarder) takeBack(lost func(*batch) bool) {
 	var entries []*mempool.Entry
 	f.sent = slices.DeleteFunc(f.sent, func(b *batch) bool {
 		if lost(b) {
-			entries, f.backlogRests = append(entries, b.entries...), f.backlogRests || b.backlog.sent > 0
+			entries, f.backlogRests = append(entries, b.entries...), f.backlogRests || b.backlog > 0
 		}
 		return lost(b)
 	})
@@ -166,8 +150,8 @@ func (f *Forwarder) HasWork() bool { return f.Pool.Len()+f.Deliveries.Len() > 0 
 
 // Advance returns what is due to be sent, given the coming blocks in order, and what is meant for this
 // node as a leader.
-func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []outbox.Letter, own Own) {
-	f.fill(alarm.Now)
+func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []outbox.Letter, own []*mempool.Entry) {
+	f.unsent.Fill(f.Pool)
 	for _, turn := range turns {
 		misses := func(b *batch) bool {
 			return b.height == turn.Height && !f.covers(b, turn) || b.height < turn.Height && turn.Delayed
@@ -197,74 +181,35 @@ func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []outbox.L
 	leaders := slices.Compact(slices.Concat(copies, aim.Leaders))
 	carrier := f.carrierTo(leaders)
 	b := f.batchFor(aim.Height, f.keysOf(aim.Leaders), carrier)
-	if !b.isAimed {
-		b.isAimed = true
-		f.allot(b)
-	}
-	b.fresh.release(left)
-	b.backlog.release(left)
-	entries := f.take(b)
-	// Credit holds only for those who gave it.
-	if b.fresh.sent > b.fresh.unasked || b.backlog.sent > b.backlog.unasked {
-		leaders = aim.Leaders
-	}
+	entries, heldFor := f.take(b, left)
 	for _, seat := range leaders {
 		if seat == f.Peers.Self() {
-			own.Entries = entries
+			own = entries
 		} else {
 			letters = f.pack(letters, f.Peers.ToSeat(seat), entries, false)
 		}
-	}
-	letters = f.ask(letters, &own, b, aim.Leaders, left)
-	// Where blocks are short, the next turn's credit would come too late if it were asked for only when this one is over.
-	if next := slices.IndexFunc(turns, func(t Turn) bool { return t.Height > aim.Height }); next >= 0 && f.unsent.Bytes() > 0 && f.Pace.Period() < 2*pace.LongestTrip {
-		later := turns[next]
-		b := f.batchFor(later.Height, f.keysOf(later.Leaders), f.carrierTo(later.Leaders))
-		letters = f.ask(letters, &own, b, later.Leaders, 0)
 	}
 	// A carrier answers for what it passes on, so it takes these as it would a client's.
 	if carrier != nil {
 		letters = f.pack(letters, peerset.To(carrier), entries, true)
 	}
-	if f.pause(left, alarm); left > b.fresh.shareAt {
-		f.notBefore = min(f.notBefore, alarm.Now+left-b.fresh.shareAt)
+	f.pause(left, alarm)
+	if heldFor > 0 && f.unsent.Bytes() > 0 {
+		f.notBefore = min(f.notBefore, alarm.Now+heldFor)
 		alarm.Set(f.notBefore)
 	}
 	return letters, own
 }
 
-// hasLongQueue reports whether the node has over two blocks' worth to send, or the ledger is overloaded. A leader that is
+// hasLongQueue reports whether the node has more to send than its quota, or the ledger is overloaded. A leader that is
 // closing its block then has more than it can take, and copies would only make it late.
 func (f *Forwarder) hasLongQueue() bool {
-	return f.allowance.IsOverloaded || f.unsent.Fresh.Bytes() > 3*f.allowance.Share
+	return f.allowance.IsOverloaded || f.unsent.Fresh.Bytes() > f.allowance.Quota
 }
 
 // isCrowded reports whether leaders have about as much as they can take. They are then often late, and to send a late one's
 // transactions by a second way would make more of them so. The node waits for evidence: its own skip, or a broken path.
 func (f *Forwarder) isCrowded() bool { return f.allowance.IsFull || f.hasLongQueue() }
-
-// ask adds the demands that are due to a batch's leaders.
-func (f *Forwarder) ask(letters []outbox.Letter, own *Own, b *batch, leaders []int, left time.Duration) []outbox.Letter {
-	for _, demand := range f.demands(b, left) {
-		for _, seat := range leaders {
-			if seat == f.Peers.Self() {
-				own.Demands = append(own.Demands, demand)
-			} else {
-				letters = append(letters, outbox.Forward.Letter(f.Peers.ToSeat(seat), &wire.Message{Demand: &demand}))
-			}
-		}
-	}
-	return letters
-}
-
-// fill queues what has entered the pool.
-func (f *Forwarder) fill(now time.Duration) {
-	before, span := f.unsent.Fresh.Bytes(), f.Pace.Period().Seconds()/4
-	if f.unsent.Fill(f.Pool); f.unsent.Bytes() > 0 {
-		f.arrivals = f.arrivals*math.Exp((f.arrivalsAt-now).Seconds()/span) + float64(f.unsent.Fresh.Bytes()-before)/span
-		f.arrivalsAt = now
-	}
-}
 
 // carrierTo returns a carrier if one of the seats may need it, and otherwise nil.
 func (f *Forwarder) carrierTo(seats []int) *peerset.Peer {
@@ -316,19 +261,6 @@ func (f *Forwarder) batchFor(height uint64, to []chain.PublicKey, carrier *peers
 		at, f.sent = len(f.sent), append(f.sent, &batch{height: height, to: to, carrier: carrier})
 	}
 	return f.sent[at]
-}
-
-// take moves as many entries to a batch as its leaders may be sent, the fresh first.
-func (f *Forwarder) take(b *batch) []*mempool.Entry {
-	entries := b.fresh.spend(&f.unsent.Fresh)
-	if isShortOfWork := f.allowance.Modest > 0; isShortOfWork {
-		entries = mempool.OldestBetween(entries)
-	}
-	if !f.backlogRests {
-		entries = append(entries, b.backlog.spend(&f.unsent.Backlog)...)
-	}
-	b.entries = append(b.entries, entries...)
-	return entries
 }
 
 func (f *Forwarder) keyOf(seat int) chain.PublicKey { return f.Peers.Members().Members()[seat].Key }

@@ -42,8 +42,9 @@ func (f *Forwarder) adoptVia(height uint64, choose func(*pace.Alarm) *peerset.Pe
 	letters := f.deliver(nil, f.via.Keys[0], via, height)
 	if f.unsent.Bytes() > 0 && alarm.Reached(f.notBefore) {
 		b := f.batchFor(height, f.via.Keys, nil)
-		b.isAdopted, b.fresh.unasked, b.backlog.unasked = true, f.allowance.Held, f.allowance.Held/2
-		letters = f.pack(letters, via, f.take(b), true)
+		b.isAdopted = true
+		entries, _ := f.take(b, 0)
+		letters = f.pack(letters, via, entries, true)
 		f.pause(4*shortestPause, alarm)
 	}
 	return letters

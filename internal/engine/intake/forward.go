@@ -5,19 +5,16 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/engine/flow"
-	"harbor/internal/engine/forward"
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/mempool"
-	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/roundblock"
 	"harbor/internal/engine/verify"
 	"harbor/internal/ledger"
-	"harbor/internal/p2p/wire"
 )
 
-// Forward sends the coming leaders what is due to go to them, deliveries included, and grants credit for this node's own turns.
+// Forward sends the coming leaders what is due to go to them, deliveries included.
 func (in *Pools) Forward(h *height.Height, alarm *pace.Alarm) {
 	in.poolRecalled()
 	switch {
@@ -30,19 +27,7 @@ func (in *Pools) Forward(h *height.Height, alarm *pace.Alarm) {
 		gaveUp := h.Signed(chain.KindSkip) && in.Seat.MaySign(h)
 		letters, own := in.forwarder.Advance(in.forwarder.Turns(h, gaveUp, alarm), alarm)
 		in.Out.Post(letters...)
-		in.offerOwn(h, own.Entries)
-		for _, demand := range own.Demands {
-			in.bank.OnDemand(nil, h.Member(h.Self).Key, demand, h.Turn)
-		}
-	}
-	in.Window.Demand = in.bank.Asked(h.Turn)
-	for _, grant := range in.bank.Advance(h.Turn, func(number uint64) forward.Vacancy { return in.vacancy(h, number) }, alarm) {
-		if grant.To != nil {
-			in.Out.Send(outbox.Control, peerset.To(grant.To), &wire.Message{Credit: &grant.Credit})
-		} else if h.Self >= 0 {
-			in.forwarder.OnCredit(h.Self, grant.Credit)
-			alarm.Set(alarm.Now)
-		}
+		in.offerOwn(h, own)
 	}
 }
 
@@ -54,48 +39,10 @@ func (in *Pools) HandOver(h *height.Height, alarm *pace.Alarm) {
 	}
 }
 
-// vacancy returns the room in a block that this node may lead, at the height of h or a later one.
-func (in *Pools) vacancy(h *height.Height, number uint64) forward.Vacancy {
-	v := forward.Vacancy{Held: in.Offers.ReadyBytes() + in.Checker.OfferedBytes(), Due: h.Due, PartOf: in.Offers.PartOf}
-	switch leader := h.Round.Lead; {
-	case number > h.Turn:
-		v.Window, v.Due = in.Window.LaterBytes(in.Uptime()), h.Due+time.Duration(number-h.Turn)*in.Pace.Period()
-		if leader != nil {
-			v.Held = max(v.Held-leader.Bytes(), 0)
-		}
-	case leader == nil || !leader.Ended():
-		v.Window = in.Window.BlockBytes(h.Failed, in.Uptime())
-	}
-	if in.forwarder.IsQuick() {
-		// The half of the window that quick blocks may take is open from the start.
-		v.Due = min(v.Due, in.Uptime()+in.Pace.Period()*2/3)
-	}
-	v.Backlog = in.Window.BacklogBytes(v.Window)
-	return v
-}
-
-// OnDemand takes a member's request for credit.
-func (in *Pools) OnDemand(h *height.Height, p *peerset.Peer, demand wire.Credit) {
-	if p.Seat >= 0 && h.Self >= 0 {
-		in.bank.OnDemand(p, h.Member(p.Seat).Key, demand, h.Turn)
-	}
-}
-
-// OnCredit takes a leader's answer to such a request.
-func (in *Pools) OnCredit(p *peerset.Peer, credit wire.Credit) {
-	if p.Seat >= 0 {
-		in.forwarder.OnCredit(p.Seat, credit)
-	}
-}
-
-// OnUnlinked forgets what a peer has asked for.
-func (in *Pools) OnUnlinked(p *peerset.Peer) { in.bank.OnUnlinked(p) }
-
 // offerOwn puts transactions of this node's clients among the offers for its own block.
 func (in *Pools) offerOwn(h *height.Height, entries []*mempool.Entry) {
 	candidates := make([]verify.Candidate, len(entries))
 	for i, entry := range entries {
-		in.bank.OnForward(nil, entry.Backlog, 1, len(entry.Raw))
 		candidates[i] = verify.Candidate{Tx: entry.Tx, Backlog: entry.Backlog, Pledge: entry.Pledge}
 	}
 	in.add(in.Offers, candidates, ownedBy(h, h.Self), mempool.Entry{})
@@ -139,9 +86,7 @@ func (in *Pools) OnFinal(h *height.Height, executed *ledger.Executed, savedBytes
 		in.OnStranded()
 	}
 	block.Left, block.WasSkipped = in.Clients.FreshBefore(builtAt-pace.LongestTrip), h.Final().Round > 0
-	if tookPart {
-		block.Took = max(in.Uptime()-h.RoundStart()-h.Leeway, 0)
-	}
+	block.WasCut = block.Spare == 0 && in.forwarder.Sent(h.Turn) > block.Saved
 	in.Allow(block)
 }
 
@@ -169,7 +114,10 @@ const (
 func (in *Pools) Allow(last flow.Outcome) {
 	allowance := in.Window.OnFinal(last)
 	period, now := in.Window.Span(), in.Uptime()
-	limits := mempool.Limits{Bytes: allowance.Held, Backlog: allowance.Backlog, Modest: allowance.Modest, From: in.head.Time, Rate: float64(allowance.Sure) / period.Seconds()}
+	limits := mempool.Limits{Bytes: allowance.Held, Backlog: allowance.Backlog, From: in.head.Time, Rate: float64(allowance.Sure) / period.Seconds()}
+	if allowance.IsShortOfWork || in.Clients.ReadyBytes() > allowance.Held {
+		limits.Modest = allowance.Sure
+	}
 	missed := min(blocksMissed*period, longestMiss)
 	if allowance.IsFull || last.Left > allowance.Share || in.Rider.SeesCut(now) {
 		in.strainedUntil = now + missed
@@ -183,6 +131,5 @@ func (in *Pools) Allow(last flow.Outcome) {
 		in.Clients.Age(stalledSince)
 	}
 	in.allowedAt = now
-	in.bank.OnFinal(in.head.LastFull().Turn)
 	in.forwarder.OnFinal(in.head.LastFull().Turn, allowance)
 }

@@ -64,7 +64,6 @@ type Pools struct {
 	Checker  *verify.Intake
 
 	forwarder *forward.Forwarder
-	bank      forward.Bank
 	machine   *ledger.Machine
 	head      *ledger.Head
 	// passedOver counts the blocks in a row that had room for this node's transactions, and held none.
@@ -87,7 +86,6 @@ func New(config Config) *Pools {
 		Verifier: in.Verifier, Background: in.Background, OpenSieve: in.OpenSieve, Uptime: in.Uptime, OnChecked: in.onChecked, HasCores: in.Window.HasSecondCore,
 	}
 	in.forwarder = forward.New(forward.Config{Peers: in.Peers, Rider: in.Rider, Pace: in.Pace, Pool: in.Clients, Deliveries: in.Deliveries, Work: in.Work})
-	in.bank = forward.Bank{Pace: in.Pace}
 	return in
 }
 
@@ -158,11 +156,6 @@ func (in *Pools) OnForward(h *height.Height, p *peerset.Peer, m *wire.Forward) {
 		return
 	default:
 		arrival.Pool, arrival.Owner = in.Offers, ownedBy(h, p.Seat)
-		bytes := 0
-		for _, raw := range m.Txs {
-			bytes += len(raw)
-		}
-		in.bank.OnForward(p, m.Backlog, len(m.Txs), bytes)
 	}
 	if in.Affords(p, peerset.CostOfCopy*time.Duration(len(m.Txs))) {
 		in.Checker.Add(arrival, in.Uptime())

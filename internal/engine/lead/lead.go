@@ -7,6 +7,7 @@
 package lead
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -42,6 +43,8 @@ type Leader struct {
 
 	// window is the block's limit, and room what it may take just now, as reckoned at roomAt.
 	window, room int
+	// proven bounds the block until the leader's links have shown more.
+	proven int
 	// part is the most that one cut may hold.
 	part int
 	// backlog is the bytes that a backlog has had. It may fill the block to lowWater, which rises until the due time.
@@ -65,6 +68,8 @@ type Moment struct {
 	Delay time.Duration
 	// Window is how many bytes the block may hold, which can change while it streams. A backlog may fill it to Backlog.
 	Window, Backlog int
+	// Proven, unless 0, is how much of that the leader's links are known to carry so far.
+	Proven int
 	// AtOnce, if over half of the window, is what even a leader that starts late may take.
 	AtOnce int
 	// Work tells how long a block of so many bytes keeps a validator busy.
@@ -186,7 +191,7 @@ func (l *Leader) graceForChecks() time.Duration { return min(l.pace.Period()/10,
 
 // enoughForAPart is never so little that the largest transaction would fit in neither class's share.
 func (l *Leader) enoughForAPart() int {
-	return max(min(max(fullPart, l.bytes/4), l.part, l.window/4), 2*chain.MaxTxBytes)
+	return max(min(max(fullPart, l.bytes/4), l.part, l.window/4, l.proven/2), 2*chain.MaxTxBytes)
 }
 
 // split shares out some of the room between what is fresh and the backlog.
@@ -233,13 +238,14 @@ func (l *Leader) accrue(m Moment, now time.Duration) {
 	}
 	l.window, l.part, l.lot = m.Window, min(max(m.Part, smallestPart), largestPart), m.Lot
 	l.lowWater = int(time.Duration(m.Backlog) * max(period-max(m.Due-m.Delay-now, 0), 0) / period)
-	l.room = max(min(l.room, most, l.window-l.bytes), 0)
+	l.room, l.proven = max(min(l.room, most, l.window-l.bytes), 0), cmp.Or(m.Proven, m.Window)
 }
 
 // usable keeps a little of the window for the end, so that one entry node's flood does not shut out what others bring late.
 func (l *Leader) usable(nearsEnd bool) int {
-	if nearsEnd {
-		return l.room
+	most := min(l.window, l.proven)
+	if !nearsEnd {
+		most -= most / 16
 	}
-	return max(min(l.room, l.window-l.window/16-l.bytes), 0)
+	return max(min(l.room, most-l.bytes), 0)
 }

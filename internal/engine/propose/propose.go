@@ -97,10 +97,10 @@ func (p *Proposer) moment(h *height.Height, t ahead.Target, start time.Duration)
 		Scarce: p.exhausted, Checking: p.Checker.HoldsFrom(due, p.appetite(h)), Lot: lead.LotOf(h.Turn),
 	}
 	if !p.makesOnlyEmptyBlocks(h) {
-		moment.Window = p.Window.BlockBytes(h.Failed, p.Uptime())
+		moment.Window, moment.Proven = p.Window.BlockBytes(h.Failed, p.Uptime()), p.Window.ProvenBytes(p.Uptime())
 		moment.Backlog, moment.AtOnce = p.Window.BacklogBytes(moment.Window), p.Window.AtOnce(moment.Window)
 		// In an overload something is always being checked, so every block would wait for it.
-		moment.Checking = moment.Checking && !p.Window.IsOverloaded(moment.Window)
+		moment.Checking = moment.Checking && !p.Window.IsOverloaded()
 	}
 	return moment
 }

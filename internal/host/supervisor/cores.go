@@ -1,21 +1,42 @@
 package supervisor
 
 import (
+	"cmp"
 	"math"
 	"runtime"
 	"sync/atomic"
 
 	"harbor/internal/engine/flow"
 	"harbor/internal/host/child"
+	"harbor/internal/host/supervisor/corewatch"
 	"harbor/internal/sleep"
 )
 
 // isNews reports whether a count of cores has changed enough to be worth a message. Steady ledgers send none.
-func isNews(cores, told float64) bool { return math.Abs(cores-told) > max(0.03, told/4) }
+func isNews(cores, told float64) bool { return math.Abs(cores-told) > max(0.02, told/8) }
 
-// shareCores tells each node what the validator's other ledgers use, if that is news to it. The Go runtime
-// knows the validator's cores, under a container's limit too.
+// processIDs returns those of the nodes that are running.
+func (f *fleet) processIDs() (ids []int) {
+	for _, l := range f.all() {
+		if p := l.state().process; p != nil {
+			ids = append(ids, p.PID())
+		}
+	}
+	return ids
+}
+
+// takeCores takes a new reading of the machine.
+func (f *fleet) takeCores(reading corewatch.Reading) {
+	f.cores.Store(&reading)
+	f.shareCores()
+}
+
+// shareCores tells each node what else uses the machine, if that is news to it.
 func (f *fleet) shareCores() {
+	host := f.cores.Load()
+	if host == nil {
+		return
+	}
 	f.sharing.Lock()
 	defer f.sharing.Unlock()
 	var running []*process
@@ -26,7 +47,9 @@ func (f *fleet) shareCores() {
 		}
 	}
 	for _, p := range running {
-		p.tellMachine(flow.Machine{Cores: float64(runtime.GOMAXPROCS(0)), Ledgers: len(running), Others: max(total-p.coresUsed(), 0)})
+		p.tellMachine(flow.Machine{
+			Cores: host.Cores, Limit: host.Limit, Ledgers: len(running), Others: max(total-p.coresUsed(), 0), Foreign: host.Foreign,
+		})
 	}
 }
 
@@ -35,7 +58,9 @@ func (p *process) coresUsed() float64 { return math.Float64frombits(p.used.Load(
 func (p *process) tellMachine(machine flow.Machine) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if told := p.want.Machine; told.Cores != machine.Cores || told.Ledgers != machine.Ledgers || isNews(machine.Others, told.Others) {
+	told := p.want.Machine
+	isOtherMachine := told.Cores != machine.Cores || told.Limit != machine.Limit || told.Ledgers != machine.Ledgers
+	if isOtherMachine || isNews(machine.Others, told.Others) || math.Abs(machine.Foreign-told.Foreign) > machine.Cores/32 {
 		p.want.Machine = machine
 		p.unsent.Ring()
 	}
@@ -60,13 +85,13 @@ func (c *coreShare) hear(machine flow.Machine) {
 	}
 }
 
-// grant is called under the hold on the engine, so it waits for nothing.
-func (c *coreShare) grant(used float64) float64 {
+// describe is called under the hold on the engine, so it waits for nothing.
+func (c *coreShare) describe(used float64) flow.Machine {
 	if isNews(used, math.Float64frombits(c.used.Load())) {
 		c.used.Store(math.Float64bits(used))
 		c.changed.Ring()
 	}
-	return c.machine.Load().Grant(used)
+	return *c.machine.Load()
 }
 
 // report tells the supervisor what the ledger uses, until done closes. It also gives a busy ledger more
@@ -78,8 +103,9 @@ func (c *coreShare) report(parent *child.Link, done <-chan struct{}) {
 		if parent.Send(notice{Uses: &used}) != nil {
 			return
 		}
-		// Blocks are about half of a busy node's work, and come in bursts.
-		if wanted := max(usual, int(min(math.Ceil(6*used), c.machine.Load().Cores))); wanted != threads {
+		// Blocks come in bursts.
+		machine := c.machine.Load()
+		if wanted := max(usual, int(math.Ceil(min(4*used, machine.Cores, cmp.Or(machine.Limit, machine.Cores))))); wanted != threads {
 			threads = wanted
 			runtime.GOMAXPROCS(threads)
 		}

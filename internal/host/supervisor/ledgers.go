@@ -15,6 +15,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/crosschain/relay"
 	"harbor/internal/host/signingkeys"
+	"harbor/internal/host/supervisor/corewatch"
 )
 
 // A ledger is one that this validator runs.
@@ -38,6 +39,7 @@ type fleet struct {
 	setups  *setups
 	http    *http.Client
 	sharing sync.Mutex
+	cores   atomic.Pointer[corewatch.Reading]
 
 	mu sync.Mutex
 	// ledgers is in order of id. Of those with one slot, all but the newest are lodgers.

@@ -62,7 +62,7 @@ func (s Site) serve(parent *child.Link) error {
 	}
 	s.guardModules(&config, &first)
 	cores := newCoreShare()
-	config.Blocked, config.Cores, config.Retired = first.Blocked, cores.grant, first.retirement()
+	config.Blocked, config.Machine, config.Retired = first.Blocked, cores.describe, first.retirement()
 	config.HostRules = first.Rules
 	running, err := s.Start(config)
 	if err != nil {

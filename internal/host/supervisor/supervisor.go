@@ -22,6 +22,7 @@ import (
 	"harbor/internal/host/home"
 	"harbor/internal/host/signed"
 	"harbor/internal/host/signingkeys"
+	"harbor/internal/host/supervisor/corewatch"
 	"harbor/internal/host/supervisor/diskwatch"
 	"harbor/internal/host/supervisor/restartplan"
 	"harbor/internal/sleep"
@@ -141,6 +142,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	tracker := &tracker{common: s.common, starter: starter, retirees: s.retirees, checks: semaphore.NewWeighted(maxChecks)}
 	tasks.Go(func() { tracker.follow(ctx) })
 	tasks.Go(func() { s.watch(ctx) })
+	tasks.Go(func() { corewatch.Run(ctx, s.fleet.processIDs, s.fleet.takeCores) })
 	tasks.Go(func() { diskwatch.Run(ctx, s.Log, func() string { return s.setups.config.Load().dataFolder(s.Home) }) })
 	tasks.Go(func() { s.reportReady(ctx) })
 	if s.restart.Await(ctx) {

@@ -42,13 +42,12 @@ const (
 	stakeMover      = "stake mover"
 	framer          = "framer"
 	stuffer         = "stuffer"
-	hoarder         = "credit hoarder"
 	txCensor        = "censor"
 	staller         = "staller"
 )
 
 // allAdversaries has also those that are too costly to simulate in every random run, or that matter only under a heavy load.
-var allAdversaries = append(slices.Clip(drawnAdversaries), adversary{stuffer, false, stuff}, adversary{hoarder, false, hoardCredit},
+var allAdversaries = append(slices.Clip(drawnAdversaries), adversary{stuffer, false, stuff},
 	adversary{txCensor, false, censorTxs}, adversary{staller, false, streamInVain})
 
 var drawnAdversaries = []adversary{

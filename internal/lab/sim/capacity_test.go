@@ -5,11 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"harbor/internal/knownbug"
 )
 
-// Release 0.3.0 passes this. A seed also draws the load, which may not fit, so a quarter of them may be slow.
+// A seed also draws the load, which may not fit, so a quarter of them may be slow.
 func TestALoadJustUnderCapacityKeepsWaits(t *testing.T) {
 	x := DefaultExam()
 	x.Cores, x.Rate = 1, 850
@@ -29,5 +27,5 @@ func TestALoadJustUnderCapacityKeepsWaits(t *testing.T) {
 		}
 		return ""
 	})
-	knownbug.Expect(t, "long-waits-near-capacity", func(t require.TestingT) { require.Empty(t, broken) })
+	require.Empty(t, broken)
 }

@@ -1,22 +1,38 @@
 package sim
 
-import "harbor/internal/engine/flow"
+import (
+	"time"
 
-// cores is what a real node learns through its supervisor: its share of the cores that the validator may use.
-func (p *process) cores(used float64) float64 {
+	"harbor/internal/engine/flow"
+)
+
+// describeMachine is what a real node learns through its supervisor.
+func (p *process) describeMachine(used float64) flow.Machine {
 	p.coresUsed = used
-	costs := p.world.plan.costs
-	if costs == nil || p.validator == nil {
-		// Computing is free. The number is finite, since the window divides by it.
-		return 1 << 20
+	if p.world.plan.costs == nil || p.validator == nil {
+		// Computing is free.
+		return flow.Machine{Cores: 1 << 20}
 	}
-	machine := flow.Machine{Cores: p.validator.machine.cores.limit}
+	cores := p.validator.machine.cores
+	machine := flow.Machine{Cores: float64(cores.units) * (1 - cores.stolen), Limit: cores.limit}
 	for _, n := range p.world.nodes {
-		if n.validator == p.validator && n.process != nil {
-			if machine.Ledgers++; n.process != p {
-				machine.Others += n.process.coresUsed
-			}
+		switch {
+		case n.process == nil || n.validator == nil || n.validator.machine.cores != cores:
+		case n.validator != p.validator:
+			machine.Foreign += n.process.coresUsed
+		case n.process != p:
+			machine.Ledgers, machine.Others = machine.Ledgers+1, machine.Others+n.process.coresUsed
+		default:
+			machine.Ledgers++
 		}
 	}
-	return machine.Grant(used)
+	machine.Foreign += min(cores.others, max(machine.Cores-used-machine.Others-machine.Foreign, 0))
+	return machine
+}
+
+func (p *process) processorTime() time.Duration {
+	if p.world.plan.costs == nil {
+		return 0
+	}
+	return p.computed()
 }

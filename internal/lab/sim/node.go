@@ -144,7 +144,7 @@ func (n *node) start() {
 		Genesis: n.ledger.genesis, Rules: n.rules(), FirstState: n.ledger.loadFirstState, Seeds: n.seeds, Salt: w.rng.Uint32(),
 		SnapshotStep: w.plan.snapshotStep, Segments: w.plan.segments(),
 		Disk: watchedDisk{n.disk, p}, Clock: p, Network: p, Background: p.inBackground, Chore: p.asChore, Log: slog.New(slog.DiscardHandler),
-		Cores: p.cores, Nonce: chain.Hash(p.id),
+		Machine: p.describeMachine, ProcessorTime: p.processorTime, Nonce: chain.Hash(p.id),
 		OnFinal: p.onFinal, OnTurn: func() {}, OnCaughtUp: func() {}, Work: &p.meter.work,
 	}
 	p.keepStateInPages(&config)

@@ -15,12 +15,19 @@ import (
 // firstBreach plays one seed after another, until one breaks a promise. Each bug that uses it shows with about
 // half of all seeds or more, so a change that only reorders events cannot hide it.
 func firstBreach(t *testing.T, x Exam, faults string, breach func(Exam) string) string {
+	return firstBreachOf(t, 12, x, faults, breach)
+}
+
+// rareSeeds is for a bug that shows with about one seed in ten.
+const rareSeeds = 80
+
+func firstBreachOf(t *testing.T, seeds uint64, x Exam, faults string, breach func(Exam) string) string {
 	if testing.Short() {
 		t.Skip("each seed takes several seconds")
 	}
 	t.Parallel()
 	x.Scale, x.Schedule = 100, must(schedule.Parse(faults))
-	for x.Seed = 1; x.Seed <= 12; x.Seed++ {
+	for x.Seed = 1; x.Seed <= seeds; x.Seed++ {
 		if broken := breach(x); broken != "" {
 			return fmt.Sprintf("with seed %d, %s", x.Seed, broken)
 		}
@@ -85,13 +92,13 @@ func TestABurstAcrossACutKeepsWaits(t *testing.T) {
 	knownbug.Expect(t, "burst-across-a-cut-waits", func(t require.TestingT) { require.Empty(t, broken) })
 }
 
-// The load fits a block, but leaves too little of it to drain the queue of a faulty turn. Most seeds show that.
+// The load fits a block, but leaves too little of it to drain the queue of a faulty turn.
 func TestASuddenLoadBesideFaultyLeadersKeepsWaits(t *testing.T) {
 	x := DefaultExam()
 	x.Adversary, x.Cheats, x.Regions, x.Stakes = "stuffer", "v2,v3,v12", "CACACAACBAAABBB", slices.Repeat([]int{1}, x.Validators)
 	x.Cores, x.Ledgers, x.BlockInterval, x.RoundTripsMs = 1, 2, time.Second/2, []int{12, 145, 150}
 	const faults = "phase calm 2s\nphase burst 8s\nat 2s for 8s burst quill 8000"
-	broken := firstBreach(t, x, faults, func(x Exam) string { return x.sit(t, x.Schedule).waits(new(Verdict)) })
+	broken := firstBreachOf(t, rareSeeds, x, faults, func(x Exam) string { return x.sit(t, x.Schedule).waits(new(Verdict)) })
 	knownbug.Expect(t, "known-04-sudden-load-waits", func(t require.TestingT) { require.Empty(t, broken) })
 }
 
@@ -99,7 +106,7 @@ func TestFrozenLeadersInASuddenLoadKeepWaits(t *testing.T) {
 	x := DefaultExam()
 	x.Cores, x.Ledgers, x.Rate, x.RoundTripsMs = 1, 2, 500, []int{40, 34, 71}
 	const faults = "phase calm 4s\nphase burst 7s\nat 4s for 7s burst quill 15000\nat 4.5s for 6s freeze-leaders quill 2"
-	broken := firstBreach(t, x, faults, func(x Exam) string { return x.sit(t, x.Schedule).waits(new(Verdict)) })
+	broken := firstBreachOf(t, rareSeeds, x, faults, func(x Exam) string { return x.sit(t, x.Schedule).waits(new(Verdict)) })
 	knownbug.Expect(t, "known-04-sudden-load-waits", func(t require.TestingT) { require.Empty(t, broken) })
 }
 
@@ -132,19 +139,6 @@ func TestFullLinksShedLoadAndKeepTheirPace(t *testing.T) {
 	x := DefaultExam()
 	x.UplinkMbit, x.Rate = 8, 1000
 	requireShedding(t, x, "phase fits 6s\nphase full 12s\nat 6s for 12s burst quill 12000", 2*x.Rate)
-}
-
-func TestHoardersOfCreditLeaveBlocksFull(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes several seconds")
-	}
-	t.Parallel()
-	x := DefaultExam()
-	x.Seed, x.UplinkMbit, x.Rate, x.Impatient = 1, 8, 1000, true
-	x.Schedule = must(schedule.Parse("phase filling 6s\nphase full 20s\nat 2s for 24s burst quill 8000"))
-	alone := must(x.Run(t.Context(), nil)).Phases[1].Saved
-	x.Adversary = hoarder
-	require.Greater(t, must(x.Run(t.Context(), nil)).Phases[1].Saved, alone*9/10)
 }
 
 // The machines have room for their blocks, but would have none for skips or questions from all to all.

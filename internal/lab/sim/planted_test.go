@@ -45,7 +45,7 @@ var bugs = []bug{
 	{"attendance not verified", "internal/engine/verify/verify.go", "attendance == nil || parent.Head.Height == 0", "true"},
 	{"rebuilt header not compared", "internal/engine/roundblock/block.go", "\tcase b.isOwn:\n",
 		"\tcase err == nil:\n\t\tb.state = Valid\n\t\treturn true, &chain.Block{Header: b.proposal.Header, Body: result.Block.Body}, nil\n\tcase b.isOwn:\n"},
-	{"replay guard forgotten at a restart", "internal/ledger/machine.go", "recent: loadRecent(view)", "recent: recentTxs{}"},
+	{"replay guard forgotten at a restart", "internal/ledger/machine.go", "recent: loadRecent(version)", "recent: recentTxs{}"},
 
 	// A proven standing hides no block.
 	{"a lock passed over in a proof of standing", "chain/standing.go", "w.Height == height && w.Unlocked", "w.Height == height"},
@@ -106,11 +106,11 @@ var slowdowns = []bug{
 	{"parts run only after the proposal", "internal/engine/execute/run.go", "\tparts := r.inOrder()\n", "\tif r.end < 0 {\n\t\treturn s, false\n\t}\n\tparts := r.inOrder()\n"},
 	{"parts checked only after the proposal", "internal/engine/roundblock/follow.go", "b.checking < mostChecking", "b.checking < mostChecking && b.proposal != nil"},
 	{"a final block is run again", "internal/engine/execute/pipeline.go", "executed.Hash == commit.Block", "false"},
-	{"nothing written ahead", "internal/engine/execute/pipeline.go", "w.draft.Add(w.building.SoFar())", ""},
+	{"nothing written ahead", "internal/engine/execute/pipeline.go", "w.draft.Add(w.building.SoFar())\n\t\tw.building.Settle()", "w.building.Settle()"},
 	{"a block goes to the vote journal too", "internal/engine/voter/voter.go", "h.Round.Block.Draft()", "nil"},
 	{"known signatures checked again", "internal/engine/verify/verify.go", "return pool.Holds(tx)", "return false"},
-	{"no credit for forwards", "internal/engine/forward/purse.go", "p.unasked + p.credit - p.sent", "chain.MaxBlockTxBytes"},
 	{"helpers at any distance", "internal/engine/peerset/helpers.go", "trips[seat] = s.TripTo(seat)", "trips[seat] = 0"},
+	{"no quota for forwards", "internal/engine/forward/quota.go", "TakeOldest(fresh - b.fresh)", "TakeOldest(fresh << 20)"},
 	{"no beat awaited", "internal/consensus/timeout.go", "min(proposalAt, max(begun, s.HeardAt)+r.Beat)", "max(proposalAt, begun)"},
 	{"no beat sent", "internal/engine/lead/lead.go", "l.sentAt + l.pace.Beat()", "l.sentAt + time.Hour"},
 	{"no bench", "internal/engine/pace/bench.go", "return r != nil && now < r.until", "return r != nil && false"},
