@@ -177,6 +177,9 @@ func (m *Machine) FindSaved(txs []*chain.Tx, saved []bool) {
 	m.recent.findSaved(txs, saved)
 }
 
+// RecentCount returns how many ids the head's state holds. It is for the goroutine that runs blocks.
+func (m *Machine) RecentCount() int { return m.recent.count }
+
 // Supported returns ErrUnsupportedVersion if this program cannot run the next block.
 func (m *Machine) Supported() error {
 	if terms, have := m.head.Terms, m.rules.Application.Version; terms.Version > have && m.head.loaded == nil {

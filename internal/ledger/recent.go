@@ -20,6 +20,7 @@ type recentTxs struct {
 	parts  []savedPart
 	first  uint32
 	groups map[chain.Time]*idGroup
+	count  int
 
 	// These are kept to be used again. Only the goroutine that runs blocks touches them.
 	spareTables []hashTable
@@ -125,6 +126,7 @@ func (r *recentTxs) commit(block *blockIDs, time chain.Time) {
 func (r *recentTxs) forgetBefore(since chain.Time) {
 	old := 0
 	for old < len(r.parts) && r.parts[old].time < since {
+		r.count -= r.parts[old].len()
 		old++
 	}
 	clear(r.parts[:old])
@@ -140,7 +142,7 @@ func (r *recentTxs) forgetBefore(since chain.Time) {
 
 func (r *recentTxs) add(part savedPart) {
 	first := r.first + uint32(len(r.parts)*savedPerPart)
-	r.parts = append(r.parts, part)
+	r.parts, r.count = append(r.parts, part), r.count+part.len()
 	var groups [lookAheadTxs]*idGroup
 	var group *idGroup
 	var key chain.Time

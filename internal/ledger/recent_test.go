@@ -56,6 +56,7 @@ func TestTheReplayGuardKnowsExactlyTheIDsThatTheStateHolds(t *testing.T) {
 				}
 			}
 		}
+		require.Equal(t, len(stored), recent.count)
 		require.Len(t, recent.groups, len(restarted.groups))
 	}
 }

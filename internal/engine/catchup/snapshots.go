@@ -76,6 +76,18 @@ func OpenSnapshots(fs disk.FS) (*Snapshots, error) {
 	return s, err
 }
 
+// FS returns the snapshots' folder.
+func (s *Snapshots) FS() disk.FS { return s.fs }
+
+// IsNewestLarge reports whether loading the newest snapshot would put its state in pages.
+func (s *Snapshots) IsNewestLarge() bool {
+	if len(s.heights) == 0 {
+		return false
+	}
+	file, err := s.file(s.heights[0])
+	return err == nil && s.Large.Takes(file.LastingBytes())
+}
+
 // Heights returns the heights of the snapshots, newest first.
 func (s *Snapshots) Heights() []uint64 { return slices.Clone(s.heights) }
 
@@ -83,7 +95,7 @@ func (s *Snapshots) Heights() []uint64 { return slices.Clone(s.heights) }
 // time. Keep then puts the snapshot to use.
 func (s *Snapshots) Write(header *chain.CertifiedHeader, version *state.Version, rest func()) error {
 	return s.write(header.Header.Height, func(w io.Writer) error {
-		return snapshot.Write(restingWriter{w, rest, &s.isInterrupted}, version, codec.Encode(header))
+		return snapshot.Write(s.Paced(w, rest), version, codec.Encode(header))
 	})
 }
 
@@ -125,6 +137,11 @@ var ErrInterrupted = errors.New("the snapshot was interrupted")
 
 // Interrupt ends the Write that is under way, and any later one. A takeover cannot wait for it.
 func (s *Snapshots) Interrupt() { s.isInterrupted.Store(true) }
+
+// Paced returns a writer that calls rest after each piece, and fails after Interrupt. Any goroutine may use it.
+func (s *Snapshots) Paced(w io.Writer, rest func()) io.Writer {
+	return restingWriter{w, rest, &s.isInterrupted}
+}
 
 type restingWriter struct {
 	io.Writer

@@ -123,13 +123,11 @@ func newRig(t testing.TB, accounts int) *rig {
 		Settings: chain.DefaultSettings(), Terms: chain.Terms{Application: "payments", Version: 1, Fee: 1},
 		Validators: []chain.Validator{{Name: "v0", Power: 1, Key: ledgertest.SigningKey("v0").Public(), Operator: keyOf(0).Address()}},
 	}
-	machine, err := ledger.Start(ledger.Rules{Role: consumer.NewRole(), Application: payments.Application, Watch: new(ledger.Watch)}, genesis, tree)
-	require.NoError(t, err)
 	blocks, err := blockstore.Open(dir, blockstore.Options{})
 	require.NoError(t, err)
 
 	atOnce := func(work, done func()) { work(); done() }
-	r := &rig{TB: t, machine: machine, ended: make(chan func(), 8), random: rand.New(rand.NewPCG(1, 2)), Pipeline: New(Config{
+	r := &rig{TB: t, ended: make(chan func(), 8), random: rand.New(rand.NewPCG(1, 2)), Pipeline: New(Config{
 		Blocks: blocks, Stepping: atOnce, Background: atOnce, Uptime: func() time.Duration { return 0 },
 		Work: new(trace.Work), Fail: func(err error) { require.NoError(t, err) },
 	})}
@@ -149,7 +147,10 @@ func newRig(t testing.TB, accounts int) *rig {
 	if r.account = func() int { return int(zipf.Uint64()) }; *isEven {
 		r.account = func() int { return r.random.IntN(accounts) }
 	}
-	r.Use(machine)
+	rules := ledger.Rules{Role: consumer.NewRole(), Application: payments.Application, Watch: new(ledger.Watch)}
+	r.machine, _, err = r.keeper.Load(rules, func() (*state.Tree, error) { return tree, nil })
+	require.NoError(t, err)
+	r.Use(r.machine)
 	return r
 }
 

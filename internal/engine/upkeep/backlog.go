@@ -8,11 +8,12 @@ type Backlog struct {
 	txs, horizon  uint64
 	lacksSnapshot bool
 	cache         cacheFitter
+	waypoints     waypoints
 }
 
 // Leave gives up the state without closing it. No chore may be under way.
 func (k *Keeper) Leave() Backlog {
-	left := Backlog{k.tree, k.txs, k.horizon, k.lacksSnapshot, k.cache}
+	left := Backlog{k.tree, k.txs, k.horizon, k.lacksSnapshot, k.cache, k.waypoints}
 	k.tree = nil
 	return left
 }
@@ -20,5 +21,7 @@ func (k *Keeper) Leave() Backlog {
 // Inherit takes the place of Load.
 func (k *Keeper) Inherit(left Backlog) {
 	k.tree, k.txs, k.horizon, k.lacksSnapshot = left.tree, left.txs, left.horizon, left.lacksSnapshot
+	k.waypoints = left.waypoints
+	k.waypoints.store.FS = k.Snapshots.FS()
 	k.cache, k.Snapshots.Damage = left.cache, k.tree.Damage()
 }

@@ -61,7 +61,7 @@ func (k *Keeper) checkpointAfterBlock(machine *ledger.Machine, commit *chain.Cer
 	s := saving{holdsBlocks: tree.IsOverdue()}
 	s.isOffered = len(k.savings) < 2 && !head.IsQuick() && isOfferDue(head.Turn(), k.Genesis.Slot, head.Room.Size, period)
 	// Until the first checkpoint, a restart would load the first state all over again.
-	if s.isOffered || s.holdsBlocks || len(k.savings) == 0 && (isDue || k.txs >= txsAtCheckpoint || head.Height == 1 || tree.NeedsCheckpoint()) {
+	if s.isOffered || s.holdsBlocks || len(k.savings) == 0 && (isDue || k.txs >= txsAtWaypoint || head.Height == 1 || tree.NeedsCheckpoint()) {
 		k.checkpoint(machine, commit, s)
 	}
 }
@@ -149,7 +149,7 @@ func (k *Keeper) HoldsBlocks() bool {
 
 // newestSnapshotTurn is a guess after a restart, since a file's name has only its height.
 func (k *Keeper) newestSnapshotTurn(head *ledger.Head) uint64 {
-	height := slices.Max(append(k.Snapshots.Heights(), 0))
+	height := k.newestSnapshot()
 	return cmp.Or(k.triedTurn, uint64(float64(height)*(float64(head.Turn())/float64(head.Height))))
 }
 

@@ -37,6 +37,8 @@ type soloist struct {
 	commit  *chain.Certificate
 	chores  []func()
 	failure error
+	// gap is the time between its blocks, less a millisecond.
+	gap chain.Duration
 	// records are the blocks that it has made.
 	records []*blockstore.Record
 }
@@ -103,7 +105,7 @@ func (s *soloist) payment(to int) *chain.Tx {
 
 func (s *soloist) blockOf(txs ...*chain.Tx) {
 	head := s.machine.Head()
-	executed, err := s.machine.Build(ledger.Offer{Time: head.Time + 1, Leader: "v0", Attendance: s.commit, Txs: txs})
+	executed, err := s.machine.Build(ledger.Offer{Time: head.Time.Add(s.gap + 1), Leader: "v0", Attendance: s.commit, Txs: txs})
 	require.NoError(s.t, err)
 	s.commit = new(ledgertest.Certify(&executed.Block.Header, head.NextSigners).Certificate)
 	s.machine.Commit(executed)

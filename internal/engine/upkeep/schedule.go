@@ -15,8 +15,8 @@ const (
 	// A restart replays txsAtTurn in about a second. txsAtStep is a little over a turn at 2,000 tx/s.
 	txsAtTurn = 150_000
 	txsAtStep = 260_000
-	// A checkpoint needs no step, since peers fetch only some.
-	txsAtCheckpoint = 1_000_000
+	// txsAtWaypoint are replayed in three seconds. A state in pages takes a checkpoint after as many.
+	txsAtWaypoint = 1_000_000
 )
 
 // replayCost is for how many transactions a block counts. Quick blocks are so many that even nearly empty ones slow a restart.

@@ -32,7 +32,9 @@ type Keeper struct {
 	KeepBlocks uint64
 	// SnapshotStep, if not 0, takes a snapshot every so many blocks whatever they hold.
 	SnapshotStep uint64
-	Chore        job.Runner
+	// WaypointTxs, if not 0, replaces the usual number of transactions from one waypoint to the next.
+	WaypointTxs uint64
+	Chore       job.Runner
 	// Rest, if set, is called between the chunks of a snapshot, with the time that the last one took.
 	Rest   func(worked time.Duration)
 	Uptime func() time.Duration
@@ -40,8 +42,9 @@ type Keeper struct {
 	Fail   func(error)
 
 	// txs counts the transactions that a restart would replay.
-	txs     uint64
-	writing bool
+	txs       uint64
+	writing   bool
+	waypoints waypoints
 	// tree is the state in use. Of its savings, the first is being written and at most two wait.
 	tree    *state.Tree
 	savings []saving
@@ -69,6 +72,7 @@ func (k *Keeper) Load(rules ledger.Rules, firstState func() (*state.Tree, error)
 	if last, err := k.Blocks.Header(k.Blocks.Last()); err == nil && last.Header.Domain != k.Genesis.Domain {
 		return nil, nil, fmt.Errorf("the data folder belongs to another ledger or network than %s; give each its own", k.Genesis.Name)
 	}
+	k.waypoints.store.FS = k.Snapshots.FS()
 	machine, commit, damaged, err := k.resume(rules)
 	if err != nil {
 		return nil, nil, err
@@ -82,6 +86,11 @@ func (k *Keeper) Load(rules ledger.Rules, firstState func() (*state.Tree, error)
 	for _, height := range damaged {
 		if err := k.Snapshots.Remove(height); err != nil {
 			return nil, nil, err
+		}
+	}
+	if k.waypoints.store.Height() == 0 {
+		if err := k.waypoints.store.Clear(); err != nil {
+			return nil, nil, fmt.Errorf("deleting an old waypoint: %w", err)
 		}
 	}
 	if err := k.makeRoom(); err != nil {
@@ -114,6 +123,12 @@ func (k *Keeper) resume(rules ledger.Rules) (machine *ledger.Machine, commit *ch
 			paged.Close()
 		}
 	}()
+	// A node that has pages writes no waypoint, and one whose state has outgrown memory moves there from a snapshot.
+	if paged == nil && !k.Snapshots.IsNewestLarge() {
+		if machine, commit = k.resumeWaypoint(rules, k.newestSnapshot()); machine != nil {
+			return machine, commit, nil, nil
+		}
+	}
 	for _, height := range k.Snapshots.Heights() {
 		if paged != nil && height <= pagedAt.Header.Height {
 			break
@@ -167,13 +182,15 @@ func (k *Keeper) AfterBlock(machine *ledger.Machine, executed *ledger.Executed, 
 			k.noteHorizon(&delivery.Packet.Header)
 		}
 	}
-	k.txs += replayCost(uint64(header.TxCount), machine.Head().IsQuick())
-	if due := k.isDueAfter(machine.Head()); machine.State().IsOnDisk() {
+	cost := replayCost(uint64(header.TxCount), machine.Head().IsQuick())
+	k.txs, k.waypoints.txs = k.txs+cost, k.waypoints.txs+cost
+	if due := k.isDueAfter(machine); machine.State().IsOnDisk() {
 		k.cache.afterBlock(k.Snapshots.Large, machine.State(), header)
 		k.checkpointAfterBlock(machine, commit, due)
 	} else if due || k.lacksSnapshot && !k.writing {
 		k.snapshot(machine, commit)
 	}
+	k.waypointAfterBlock(machine)
 	// The first pruning does not wait for a snapshot. By then the node would have fetched much history
 	// that it does not want.
 	if !k.pruned {
@@ -187,12 +204,17 @@ func (k *Keeper) AfterBlock(machine *ledger.Machine, executed *ledger.Executed, 
 	}
 }
 
-func (k *Keeper) isDueAfter(head *ledger.Head) bool {
+func (k *Keeper) isDueAfter(machine *ledger.Machine) bool {
+	head, txs := machine.Head(), k.txs
 	// A node that starts from a full block has all that it needs to end the next turn.
 	if head.IsQuick() {
 		return false
 	}
-	return isDue(head.Turn(), k.Genesis.Slot, k.txs, k.SnapshotStep) ||
+	if k.isBusy(machine) {
+		// It needs snapshots only for its peers, so one a turn is enough.
+		txs = txsAtTurn
+	}
+	return isDue(head.Turn(), k.Genesis.Slot, txs, k.SnapshotStep) ||
 		k.SnapshotStep == 0 && isWorthItsCost(head.Turn(), k.Genesis.Slot, head.NextSigners.Len(), k.txs, head.Room.Size)
 }
 
@@ -219,6 +241,7 @@ func (k *Keeper) snapshot(machine *ledger.Machine, commit *chain.Certificate) {
 		return
 	}
 	head, version := machine.PinHead()
+	k.waypoints.txs = 0
 	k.writeSnapshot(&chain.CertifiedHeader{Header: *head.Header, Certificate: *commit}, version, func() {})
 }
 

@@ -172,6 +172,18 @@ const (
 	mostFetched = 2048
 )
 
+// walk is its reader's, but fetches small subtrees whole.
+func (c *cutter) walk(node ref, fetched int, yield func(key, value []byte) bool) (more bool) {
+	if !node.isBranch() {
+		return c.reader.walk(c.view, node, yield)
+	}
+	if fetched <= 0 && c.view.looksSmall(node) {
+		fetched = c.prefetch(node)
+	}
+	branch := c.view.branch(node)
+	return c.walk(branch.child[0], fetched-1, yield) && c.walk(branch.child[1], fetched-1, yield)
+}
+
 // looksSmall judges a subtree by its leftmost path, which the cutter is about to take anyway.
 func (p *pages) looksSmall(node ref) bool {
 	for level := 0; level < smallLevels && node.isBranch(); level++ {

@@ -199,7 +199,11 @@ func (v *Version) Seek(prefix, from []byte) (key, value []byte, found bool) {
 
 // Entries yields every entry in order of key.
 func (v *Version) Entries(yield func(key, value []byte) bool) {
-	v.reader(nil).entries(&v.held().view, yield)
+	if c := v.cutter(0, checked); c.reader.base == nil {
+		c.walk(c.view.root, 0, yield)
+	} else {
+		c.reader.entries(c.view, yield)
+	}
 }
 
 // Root returns the hash of the state.
