@@ -122,10 +122,10 @@ func (b *Building) apply(txs []*chain.Tx) {
 	}
 }
 
-// Settle hashes the changes so far, which leaves Finish less to do. Each time hashes the top of the trie again, so
-// it waits for an eighth as many transactions as the last block had.
+// Settle hashes the changes so far, which leaves Finish less to do. Each time hashes the busy keys and the top of the trie
+// again. So it waits for three quarters as many transactions as the last block had, and then for each further eighth.
 func (b *Building) Settle() {
-	if txs := len(b.x.body.Txs); txs-b.settled >= b.x.lastBlock.Txs/8 {
+	if txs, last := len(b.x.body.Txs), b.x.lastBlock.Txs; txs >= last*3/4 && txs-b.settled >= last/8 {
 		b.settled = txs
 		b.x.draft.Root()
 	}

@@ -2,16 +2,16 @@ package ledger
 
 import (
 	"bytes"
-	"hash/maphash"
 	"slices"
 
 	"harbor/internal/fields"
+	"harbor/internal/storage/hashtable"
 )
 
 // A keySet holds keys of the state without an allocation for each. The zero value is empty.
 type keySet struct {
 	// table gives where in keys each begins, with its length.
-	table hashTable
+	table hashtable.Table
 	keys  []byte
 	// last is the key that was last asked for. A write mostly follows a read of its key.
 	last []byte
@@ -19,23 +19,19 @@ type keySet struct {
 	fetched uint64
 }
 
-var keySeed = maphash.MakeSeed()
-
-func hashOfKey(key []byte) uint32 { return uint32(maphash.Bytes(keySeed, key)) | 1 }
-
 // add reports whether a key is new. It takes keys of any length, since a read of one that is too long counts too.
 func (s *keySet) add(key []byte) (isNew bool) {
-	if s.table.count > 0 && bytes.Equal(key, s.last) {
+	if s.table.Len() > 0 && bytes.Equal(key, s.last) {
 		return false
 	}
-	hash := hashOfKey(key)
-	for place := range s.table.candidates(hash) {
+	hash := hashtable.Hash(key)
+	for place := range s.table.Candidates(hash) {
 		if held := (&fields.Cursor{Data: s.keys, At: int(place)}).Bytes(); bytes.Equal(held, key) {
 			s.last = held
 			return false
 		}
 	}
-	s.table.add(hash, uint32(len(s.keys)))
+	s.table.Add(hash, uint32(len(s.keys)))
 	s.keys = fields.AppendBytes(s.keys, key)
 	s.last = s.keys[len(s.keys)-len(key):]
 	return true
@@ -45,10 +41,10 @@ func (s *keySet) prefetch(keys [][]byte) {
 	var hashes [2 * lookAheadTxs]uint32
 	for batch := range slices.Chunk(keys, len(hashes)) {
 		for i, key := range batch {
-			hashes[i] = hashOfKey(key)
+			hashes[i] = hashtable.Hash(key)
 		}
 		for _, hash := range hashes[:len(batch)] {
-			s.fetched += s.table.prefetch(hash)
+			s.fetched += s.table.Prefetch(hash)
 		}
 	}
 }
@@ -57,6 +53,6 @@ func (s *keySet) empty() {
 	if len(s.keys) < cap(s.keys)/8 {
 		s.keys = nil
 	}
-	s.table.empty()
+	s.table.Empty()
 	s.keys, s.last = s.keys[:0], nil
 }

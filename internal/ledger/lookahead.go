@@ -74,7 +74,7 @@ func (x *execution) prepareAll(txs []*chain.Tx) {
 func (x *execution) warm(first, end int) {
 	w := &x.ahead
 	for _, tx := range w.txs[first:end] {
-		w.fetched += x.saved.table.prefetch(hashOf(&tx.ID)) + x.recent.prefetch(&tx.ID)
+		w.fetched += x.saved.table.Prefetch(hashOf(&tx.ID)) + x.recent.prefetch(&tx.ID)
 	}
 	x.store().Warm(w.keys[w.starts[first]:w.starts[end]])
 }

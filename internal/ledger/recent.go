@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harbor/chain"
+	"harbor/internal/storage/hashtable"
 )
 
 // recentTxs knows of each transaction of the last MaxTxLifetime whether it succeeded.
@@ -23,14 +24,14 @@ type recentTxs struct {
 	count  int
 
 	// These are kept to be used again. Only the goroutine that runs blocks touches them.
-	spareTables []hashTable
+	spareTables []hashtable.Table
 	spareBlock  *blockIDs
 	// fetched only keeps the compiler from dropping the reads that it adds up.
 	fetched uint64
 }
 
 type idGroup struct {
-	hashTable
+	hashtable.Table
 	// newest is the time of the last block that added to it.
 	newest chain.Time
 }
@@ -56,7 +57,7 @@ func (r *recentTxs) outcomeIn(group *idGroup, id *chain.TxID, since chain.Time) 
 	if group == nil {
 		return false, false
 	}
-	for place := range group.candidates(hashOf(id)) {
+	for place := range group.Candidates(hashOf(id)) {
 		part := int((place - r.first) / savedPerPart)
 		if part >= len(r.parts) || r.parts[part].time < since {
 			continue
@@ -82,7 +83,7 @@ func (r *recentTxs) findSaved(txs []*chain.Tx, saved []bool) (sum uint64) {
 	}
 	for i, tx := range txs {
 		if groups[i] != nil {
-			slots = append(slots, groups[i].prefetch(hashOf(&tx.ID)))
+			slots = append(slots, groups[i].Prefetch(hashOf(&tx.ID)))
 		}
 	}
 	for _, slot := range slots {
@@ -99,7 +100,7 @@ func (r *recentTxs) findSaved(txs []*chain.Tx, saved []bool) (sum uint64) {
 
 func (r *recentTxs) prefetch(id *chain.TxID) uint64 {
 	if group := r.groups[groupOf(id)]; group != nil {
-		return group.prefetch(hashOf(id))
+		return group.Prefetch(hashOf(id))
 	}
 	return 0
 }
@@ -133,8 +134,8 @@ func (r *recentTxs) forgetBefore(since chain.Time) {
 	r.parts, r.first = r.parts[old:], r.first+uint32(old*savedPerPart)
 	maps.DeleteFunc(r.groups, func(_ chain.Time, group *idGroup) bool {
 		if group.newest < since && len(r.spareTables) < mostSpareTables {
-			group.empty()
-			r.spareTables = append(r.spareTables, group.hashTable)
+			group.Empty()
+			r.spareTables = append(r.spareTables, group.Table)
 		}
 		return group.newest < since
 	})
@@ -153,11 +154,11 @@ func (r *recentTxs) add(part savedPart) {
 			if next := groupOf(id); group == nil || next != key {
 				key, group = next, r.open(next, part.time)
 			}
-			groups[i], r.fetched = group, r.fetched+group.prefetch(hashOf(id))
+			groups[i], r.fetched = group, r.fetched+group.Prefetch(hashOf(id))
 		}
 		for i := range count {
 			id, _ := part.at(from + i)
-			groups[i].add(hashOf(id), first+uint32(from+i))
+			groups[i].Add(hashOf(id), first+uint32(from+i))
 		}
 	}
 }
@@ -171,7 +172,7 @@ func (r *recentTxs) open(key, time chain.Time) *idGroup {
 	if group == nil {
 		group = new(idGroup)
 		if r.groups[key] = group; len(r.spareTables) > 0 {
-			group.hashTable = r.spareTables[0]
+			group.Table = r.spareTables[0]
 			r.spareTables = slices.Delete(r.spareTables, 0, 1)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"harbor/chain"
+	"harbor/internal/storage/hashtable"
 )
 
 type savedTx struct {
@@ -21,14 +22,14 @@ func hashOf(id *chain.TxID) uint32 {
 
 // blockIDs are the ids that one block saves.
 type blockIDs struct {
-	table hashTable
+	table hashtable.Table
 	// stored are the parts that have gone to the state, and open is the next.
 	stored []savedPart
 	open   []savedTx
 }
 
 func (b *blockIDs) outcomeOf(id *chain.TxID) (succeeded, saved bool) {
-	for place := range b.table.candidates(hashOf(id)) {
+	for place := range b.table.Candidates(hashOf(id)) {
 		var found *chain.TxID
 		if part, at := int(place/savedPerPart), int(place%savedPerPart); part < len(b.stored) {
 			found, succeeded = b.stored[part].at(at)
@@ -44,13 +45,13 @@ func (b *blockIDs) outcomeOf(id *chain.TxID) (succeeded, saved bool) {
 
 // add takes a transaction that is not there, and reports whether the open part is now full.
 func (b *blockIDs) add(tx savedTx) (isFull bool) {
-	b.table.add(hashOf(&tx.ID), uint32(b.table.count))
+	b.table.Add(hashOf(&tx.ID), uint32(b.table.Len()))
 	b.open = append(b.open, tx)
 	return len(b.open) == savedPerPart
 }
 
 func (b *blockIDs) empty() {
-	b.table.empty()
+	b.table.Empty()
 	clear(b.stored)
 	b.stored, b.open = b.stored[:0], b.open[:0]
 }

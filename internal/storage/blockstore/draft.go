@@ -47,6 +47,9 @@ func (d *Draft) Add(txs, results [][]byte) {
 	d.txs = len(txs)
 	d.lane.Start(len(txs)-first, func() {
 		for i := first; d.packer != nil && i < len(txs); i++ {
+			if (i-first)%prefetchedTxs == 0 {
+				d.packer.prefetch(txs[i:min(i+prefetchedTxs, len(txs))], results[i:])
+			}
 			d.resultBytes += len(results[i])
 			if !d.packer.addTx(txs[i], results[i], i == 0) {
 				d.dropPacker()

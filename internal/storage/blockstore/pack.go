@@ -9,6 +9,7 @@ import (
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/fields"
+	"harbor/internal/storage/hashtable"
 )
 
 // A result says little that its transaction does not: its id is the transaction's hash, and its
@@ -76,7 +77,7 @@ type packer struct {
 	accounts accounts
 	out      []byte
 
-	senders, others places
+	senders, others hashtable.Table
 	words           map[string]int
 	// common is the first words, which are quicker to compare than to hash. Most blocks have no others.
 	common []string
@@ -90,6 +91,8 @@ type packer struct {
 	expiry chain.Time
 	sender chain.Address
 	sought []int
+	// fetched only keeps the compiler from dropping the reads that it adds up.
+	fetched uint64
 }
 
 var packers = sync.Pool{New: func() any {
@@ -98,8 +101,8 @@ var packers = sync.Pool{New: func() any {
 
 func newPacker(domain chain.Domain, time chain.Time) *packer {
 	p := packers.Get().(*packer)
-	p.senders.reset()
-	p.others.reset()
+	p.senders.Empty()
+	p.others.Empty()
 	clear(p.words)
 	p.accounts = accounts{Senders: p.accounts.Senders[:0], Others: p.accounts.Others[:0]}
 	p.out, p.addresses, p.common = p.out[:0], p.addresses[:0], p.common[:0]
@@ -143,10 +146,54 @@ func (p *packer) addTx(tx, result []byte, isFirst bool) bool {
 	return isWhole
 }
 
+// placeOf returns the place of an account in a list, at whose end it goes if it is new.
+func placeOf[T comparable](table *hashtable.Table, list *[]T, account T, hash uint32) int {
+	for place := range table.Candidates(hash) {
+		if (*list)[place] == account {
+			return int(place)
+		}
+	}
+	table.Add(hash, uint32(len(*list)))
+	*list = append(*list, account)
+	return len(*list) - 1
+}
+
+// prefetchedTxs is how many transactions wait for memory together.
+const prefetchedTxs = 32
+
+// prefetch reads at most prefetchedTxs, and the slots of their senders and of the last account that each one's events name.
+func (p *packer) prefetch(txs, results [][]byte) {
+	for i, tx := range txs {
+		if len(tx) > 0 && len(results[i]) > 0 {
+			p.fetched += uint64(tx[0] + tx[len(tx)/2] + tx[len(tx)-1] + results[i][len(results[i])-1])
+		}
+	}
+	var senders, others [prefetchedTxs]uint32
+	for i, tx := range txs {
+		sender := fields.Cursor{Data: tx, At: min(len(p.opening)+1, len(tx))}
+		senders[i], others[i] = hashtable.Hash(sender.Take(len(chain.PublicKey{}))), hashtable.Hash(lastNamed(results[i]))
+	}
+	for i := range txs {
+		p.fetched += p.senders.Prefetch(senders[i]) + p.others.Prefetch(others[i])
+	}
+}
+
+func lastNamed(result []byte) (account []byte) {
+	in := fields.Cursor{Data: result, At: min(idBytes, len(result))}
+	in.Bytes()
+	for range in.Count() {
+		in.Bytes()
+		in.Take(addressBytes)
+		account = in.Take(addressBytes)
+		in.Number()
+		in.Bytes()
+	}
+	return account
+}
+
 func (p *packer) addSender(signer chain.Signer) {
 	key := signer.Key
-	// Shared accounts begin alike.
-	place := placeOf(&p.senders, &p.accounts.Senders, key, binary.LittleEndian.Uint64(key[:])^binary.LittleEndian.Uint64(key[8:]))
+	place := placeOf(&p.senders, &p.accounts.Senders, key, hashtable.Hash(key[:]))
 	if place == len(p.addresses) {
 		p.addresses = append(p.addresses, key.Address())
 	}
@@ -180,7 +227,7 @@ func (p *packer) addAccount(address chain.Address) {
 	case p.sender:
 		p.out = append(p.out, theSender)
 	default:
-		place := placeOf(&p.others, &p.accounts.Others, address, binary.LittleEndian.Uint64(address[:]))
+		place := placeOf(&p.others, &p.accounts.Others, address, hashtable.Hash(address[:]))
 		p.out = fields.AppendNumber(p.out, firstOther+place)
 		if len(p.sought) < maxSought && !slices.Contains(p.sought, place) {
 			p.sought = append(p.sought, place)
