@@ -34,6 +34,8 @@ type storedSet struct {
 	Frame frame
 }
 
+func (x *index) clone() *index { return &index{slices.Clone(x.Blocks), slices.Clone(x.Sets), x.End} }
+
 // holds reports whether a block can be read whole.
 func (x *index) holds(e entry) bool { return e.Frame.exists() && x.Sets[e.Set].Frame.exists() }
 
@@ -81,9 +83,14 @@ func readIndex(file io.ReaderAt, size, blocks uint64) (*index, error) {
 	if err != nil {
 		return nil, err
 	}
-	astray := func(e entry) bool { return e.Frame.end() > size || e.Frame.exists() && int(e.Set) >= len(x.Sets) }
-	if uint64(len(x.Blocks)) != blocks || x.End != f.Offset || slices.ContainsFunc(x.Blocks, astray) {
+	if x.End != f.Offset || !x.isSound(blocks, size) {
 		return nil, errDamaged
 	}
 	return x, nil
+}
+
+// isSound reports whether an index that has been read could be that of so many heights, in so many bytes.
+func (x *index) isSound(blocks, size uint64) bool {
+	astray := func(e entry) bool { return e.Frame.end() > size || e.Frame.exists() && int(e.Set) >= len(x.Sets) }
+	return uint64(len(x.Blocks)) == blocks && !slices.ContainsFunc(x.Blocks, astray)
 }

@@ -96,11 +96,13 @@ func (at placement) check(file io.ReaderAt, block frame) error {
 }
 
 func (seg *segment) forgetSet(set *storedSet) {
+	seg.hasLost = true
 	set.Frame, seg.suspects = frame{}, append(seg.suspects, suspect{kindSet, set.Frame})
 }
 
 // forgetBlock takes the block's placement, or the zero value if that is not known.
 func (seg *segment) forgetBlock(e *entry, at placement) {
+	seg.hasLost = true
 	seg.suspects = append(seg.suspects, suspect{kindBlock, e.Frame})
 	if at.Frame.exists() && at.Frame != e.Frame {
 		seg.suspects = append(seg.suspects, suspect{kindCandidate, at.Frame})

@@ -30,13 +30,19 @@ type scanner struct {
 }
 
 // scan steps over damaged frames, and ends at one that is cut short or has no intact head. In a file that is aside it searches on.
-func (seg *segment) scan(file io.ReaderAt, size uint64) error {
+// It adds to an index of what comes before that one's End.
+func (seg *segment) scan(file io.ReaderAt, size uint64, known *index) error {
 	seg.index, seg.staged, seg.searchedFrom = nil, staged{}, size
 	s := scanner{
-		file: file, first: seg.first, index: &index{Blocks: make([]entry, seg.last-seg.first+1)},
+		file: file, first: seg.first, index: known,
 		headers: map[extent]bool{}, intact: map[frame]bool{},
 	}
-	for offset := uint64(0); offset < size; {
+	for _, e := range known.Blocks {
+		if e.Frame.exists() {
+			s.headers[e.Frame.part(partHeader)] = true
+		}
+	}
+	for offset := known.End; offset < size; {
 		kind, f, err := readHead(file, offset)
 		if seg.isAside && (errors.Is(err, errDamaged) || s.hasSearched && (err != nil || f.end() > size)) {
 			s.hasSearched, seg.searchedFrom = true, min(seg.searchedFrom, offset)

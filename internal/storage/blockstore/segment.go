@@ -29,6 +29,10 @@ type segment struct {
 	index *index
 	// suspects lists the frames that reads have found damaged since the last write.
 	suspects []suspect
+	// hasLost says that there has been one in this process.
+	hasLost bool
+	// isBookmarked says that Open has gone by a bookmark.
+	isBookmarked bool
 	// staged is the newest candidate that a scan found.
 	staged staged
 	// misread says that the disk has failed a read, so the file may hold more than the index shows. It needs no mutex.
@@ -62,6 +66,8 @@ type suspect struct {
 	kind  byte
 	frame frame
 }
+
+func (seg *segment) emptyIndex() *index { return &index{Blocks: make([]entry, seg.last-seg.first+1)} }
 
 func (seg *segment) name() string {
 	if seg.thin {
@@ -112,7 +118,7 @@ func (c *catalog) segmentFor(height uint64) (*segment, error) {
 	place, found := c.search(height)
 	if !found {
 		seg := c.newSegment(height)
-		seg.index = &index{Blocks: make([]entry, c.segmentBlocks)}
+		seg.index = seg.emptyIndex()
 		c.segments = slices.Insert(c.segments, place, seg)
 	}
 	seg := c.segments[place]
@@ -168,7 +174,7 @@ func (seg *segment) load(file disk.File) error {
 		}
 		file = badSectorsAsDamage{file}
 	}
-	err = seg.scan(file, uint64(size))
+	err = seg.scan(file, uint64(size), seg.emptyIndex())
 	seg.partlyScanned = seg.sealed && seg.misread.Load()
 	return err
 }

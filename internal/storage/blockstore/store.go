@@ -49,6 +49,8 @@ type Options struct {
 	SegmentBlocks uint64
 	// PieceBytes is the least that WriteAhead writes, and StageFrom the least that Stage takes.
 	PieceBytes, StageFrom int
+	// BookmarkBytes is how much the log grows from one bookmark to the next.
+	BookmarkBytes uint64
 	// Unprune forgets that blocks were pruned, so that they count as missing.
 	Unprune bool
 	// Salvage lets the store open though an open segment has a bad sector. Whoever has signed those blocks must remember that elsewhere.
@@ -83,16 +85,19 @@ type Store struct {
 	salvaged []Candidate
 	// heldBack lists the blocks past a bad sector that wait until the node has got as far.
 	heldBack []uint64
+	// bookmark is the one that Open found, or nil.
+	bookmark *bookmark
 }
 
 // Open opens the store in a folder, whose other files it leaves alone. It settles and reads the
-// segments that are not sealed, so that what it then says of them is both durable and intact.
+// segments that are not sealed, from any bookmark on, so that what it then says of them is durable.
 func Open(fs disk.FS, options Options) (*Store, error) {
 	c := &catalog{fs: fs, segmentBlocks: cmp.Or(options.SegmentBlocks, defaultSegmentBlocks), floor: 1}
 	s := &Store{catalog: c, ancestry: ancestry{catalog: c}, salvage: options.Salvage}
 	s.finder.open(c)
 	s.sweeper = sweeper{catalog: c, ancestry: &s.ancestry}
 	s.writer = writer{catalog: c, reserve: s.sweeper.reserve, pieceBytes: cmp.Or(options.PieceBytes, defaultPieceBytes), stageFrom: cmp.Or(options.StageFrom, defaultStageFrom)}
+	s.bookmarks.everyBytes = cmp.Or(options.BookmarkBytes, defaultBookmarkBytes)
 	err := s.recover(options.Unprune)
 	if err == nil {
 		err = s.takeBack(0)
@@ -120,6 +125,9 @@ func (s *Store) listFiles() error {
 		return err
 	}
 	for _, name := range names {
+		if name == bookmarkName {
+			s.bookmark = readBookmark(s.fs)
+		}
 		if floor, ok := parseFloorName(name); ok {
 			s.floor, s.floorName = floor, name
 		}
@@ -161,6 +169,9 @@ func (s *Store) recoverSegments() error {
 			}
 		}
 	}
+	if err := s.dropStaleBookmark(); err != nil {
+		return err
+	}
 	if err := s.findLast(); err != nil || s.last > 0 || s.floorName == "" {
 		return err
 	}
@@ -177,10 +188,7 @@ func (s *Store) recoverWithoutFloor() error {
 }
 
 func (s *Store) recoverSegment(seg *segment) error {
-	if err := s.withFile(seg, disk.Settle); err != nil {
-		return err
-	}
-	if _, err := s.indexOf(seg); err != nil {
+	if err := s.withFile(seg, func(file disk.File) error { return seg.recover(file, s.bookmark) }); err != nil {
 		return err
 	}
 	if seg.staged.frame.exists() {

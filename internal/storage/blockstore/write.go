@@ -21,10 +21,11 @@ type writer struct {
 	reserve               func(least int64) error
 
 	// turn is held throughout a write, and guards what follows.
-	turn   sync.Mutex
-	buffer []byte
-	lender lender
-	staged staged
+	turn      sync.Mutex
+	buffer    []byte
+	lender    lender
+	staged    staged
+	bookmarks bookmarker
 	// drafted is the highest height at which pieces were written.
 	drafted uint64
 	// highestFilled is the highest block that may not have been flushed.
@@ -164,8 +165,9 @@ func (w *writer) write(record *Record, draft *Draft, flush func(disk.File) error
 		return w.withFile(p.segment, flush)
 	}
 	var further []frame
+	isNewest := height > w.Last()
 	// After a torn write, a scan takes back only one block whose set was lost.
-	if !p.lacksSet && height > w.Last() {
+	if !p.lacksSet && isNewest {
 		further = w.addSequel(&b, p.segment, &record.Header, sequel)
 	}
 	if err := w.writeBatch(p.segment, &b, flush); err != nil {
@@ -177,6 +179,8 @@ func (w *writer) write(record *Record, draft *Draft, flush func(disk.File) error
 	}
 	if complete {
 		w.unsealed = p.segment
+	} else if isNewest {
+		w.noteFlushed(p.segment, &b)
 	}
 	return nil
 }

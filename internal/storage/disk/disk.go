@@ -41,13 +41,16 @@ const settleBytes = 1 << 20
 // A flush alone would not: after one has failed, Linux takes those pages for written and goes on
 // serving them from memory. So Settle writes every byte again. A crash meanwhile harms none, since
 // the old and the new are the same.
-func Settle(file File) error {
+func Settle(file File) error { return SettleFrom(file, 0) }
+
+// SettleFrom is Settle for a file whose first bytes are known to have been flushed.
+func SettleFrom(file File, start int64) error {
 	size, err := file.Size()
 	if err != nil {
 		return err
 	}
-	content := io.NewSectionReader(file, 0, size)
-	if _, err := io.CopyBuffer(io.NewOffsetWriter(file, 0), content, make([]byte, min(size+1, settleBytes))); err != nil {
+	content := io.NewSectionReader(file, start, size-start)
+	if _, err := io.CopyBuffer(io.NewOffsetWriter(file, start), content, make([]byte, min(size-start+1, settleBytes))); err != nil {
 		return err
 	}
 	return file.Sync()
