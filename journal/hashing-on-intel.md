@@ -33,6 +33,20 @@ So AMD pays about 2%. On the Xeon, the p99 at 8,000 tx/s on each of two ledgers 
 
 `TestHashingRunsWithClearUpperHalves` reads the compiler's listing, so it fails on AMD too if the instruction goes.
 
+## The library stalls too
+
+The guess at the end of this entry was right. In a profile of the worker on an Emerald Rapids Xeon, `crypto/sha256` took 0.84 s for 64 MB of ids. The copy before it was too long for the runtime's vector routines, so nothing had cleared the registers since the last preemption.
+
+| After a loop that was preempted, two runs each | ms a MiB |
+| --- | --- |
+| `sha256.Sum256` | 80 and 96 |
+| `shorthash.Sum`, which clears before each 8 KiB | 0.79 and 0.86 |
+
+    GOEXPERIMENT=simd go test ./internal/shorthash -run xx -bench AfterPreemption
+
+A first benchmark hashed 22 MB in a loop, and showed nothing: assembly is never preempted by a signal, so the registers stayed clean. The body's hash, the state, results, addresses and ids now go through `shorthash.Sum`.
+A build without the `simd` experiment cannot clear them, and still stalls.
+
 ## The other vector code
 
 This was checked by reading listings. No Intel machine was at hand.
