@@ -43,7 +43,7 @@ func (c *Context) checkBans(books *View, m *Movement) error {
 			return ErrFrozen.Because("the issuer of asset %d has frozen %v", m.Asset, account)
 		}
 	}
-	return nil
+	return c.checkUnlisted(books, m)
 }
 
 // cannotBeFrozen is true of the application's own accounts. Nobody could pay the application what it owes, while its deadlines

@@ -200,11 +200,10 @@ func (d *Destination) send(bank *Context, decree chain.Decree) (hadRoom bool) {
 
 // heed applies another ledger's decree about its own currency, or refuses an echo so that it goes back.
 func (c *Context) heed(t *chain.Transfer) error {
-	decree, ban := t.Decree(), Ban{t.Asset, t.To}
-	if decree.Kind == chain.DecreeEcho && c.Rules >= chain.GuardedRules {
+	if t.Decree().Kind == chain.DecreeEcho && c.Rules >= chain.GuardedRules {
 		return ErrStateFull
 	}
-	if isInForce := decree.Kind == ban.kind(true); isInForce || decree.Kind == ban.kind(false) {
+	if ban, isInForce, isAboutBan := banIn(t); isAboutBan {
 		ban.setForeign(c.bank(), isInForce)
 	}
 	return nil

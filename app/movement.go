@@ -31,6 +31,9 @@ func (c *Context) permit(kind string, asset chain.Asset, from, to chain.Address,
 			return err
 		}
 	}
+	if err := c.checkTabPayment(kind, asset, to); err != nil {
+		return err
+	}
 	// What an application gives from its own accounts is a fee.
 	if to != feePool || kind == MoveDeparture || from != c.Sender {
 		return nil

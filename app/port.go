@@ -150,6 +150,10 @@ func (r *Run) take(c *Context, t chain.Transfer, react func(growth int64) error)
 		return false
 	}
 	c.noteHad(&t)
+	isOvertaken := c.passOvertaken(&t)
+	if isOvertaken {
+		return false
+	}
 	before := r.growth
 	_, err := r.Try(r.meter.left, func() error {
 		var err error
@@ -163,7 +167,9 @@ func (r *Run) take(c *Context, t chain.Transfer, react func(growth int64) error)
 		}
 		return react(r.growth - before)
 	})
-	if t.Refusal = FailureCode(err); err != nil {
+	if err != nil {
+		c.keepRefusedFreeze(&t)
+		t.Refusal = FailureCode(err)
 		refusals.Set(c.bank(), TransferID{t.Origin, t.Number}, t.Refusal)
 		c.post(&t)
 	}

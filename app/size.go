@@ -20,11 +20,11 @@ func EntrySize(keyBytes, valueBytes int) int64 {
 // Each has a bound of its own, which journal/tabs-for-neighbours.md lists.
 var (
 	bankRecords = prefixesOf(BankNamespace,
-		"out", "withheld", "load", "refused", "newest", "highest", "had", "banned", tabName, "tabs")
+		"out", "withheld", "load", "refused", "newest", "highest", "had", "banned", tabName, "tabs", "unlisted", "ahead-until")
 	// providerBooks are those of package transfer. On a consumer that namespace is the application's.
 	providerBooks = prefixesOf(Namespace,
 		"link", "q", "withheld", "queued", "queued-from", "returning", "early", "early-from",
-		"stock", "taken", "taken-from", "allowed", "heeding", "ahead")
+		"stock", "taken", "taken-from", "allowed", "heeding", "ahead", "ahead-lines", "ahead-next")
 )
 
 func prefixesOf(namespace string, collections ...string) map[string]bool {

@@ -91,10 +91,15 @@ func (in *Inheritance) Add(key, value []byte) (err error) {
 		_, err = codec.Decode[string](value)
 	case is(holdings.keySpace, len(chain.Address{})+4), is(newestFrom.keySpace, 4), is(loads.keySpace, 4+4+len(chain.Address{})),
 		is(newestRuling.keySpace, len(chain.Address{})), is(timedSince.entries.keySpace, 0), is(withheldSince.keySpace, 0),
-		is(guardBytes.entries.keySpace, 0), is(highestFrom.keySpace, 4), is(skipped.keySpace, 8), is(owedByAll.entries.keySpace, 0):
+		is(guardBytes.entries.keySpace, 0), is(highestFrom.keySpace, 4), is(skipped.keySpace, 8), is(owedByAll.entries.keySpace, 0),
+		is(aheadUntil.keySpace, 4+len(chain.Address{})):
 		_, err = codec.Decode[uint64](value)
 	case is(tabs.keySpace, 4):
 		_, err = codec.Decode[tab](value)
+	case is(carriers.keySpace, len(chain.Address{})+4):
+		_, err = codec.Decode[chain.Asset](value)
+	case is(unlisted.keySpace, 4+4):
+		_, err = codec.Decode[unlistedRow](value)
 	case is(fingerprints.keySpace, 4+8):
 		_, err = codec.Decode[fingerprintRow](value)
 	default:

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"harbor/chain"
-	"harbor/codec"
 )
 
 // A transfer pays its fee on its origin, which may be free. So from version 7 of the rules, the state that arrivals add goes
@@ -19,6 +18,8 @@ type tab struct {
 	Owed, Prepaid uint64
 	// FreeBans counts the origin's freezes and its pause that take none of the ledger's room.
 	FreeBans uint64
+	// Unlisted counts its freezes of which the ledger has only a fingerprint.
+	Unlisted uint64
 }
 
 const tabName = "tab"
@@ -77,9 +78,8 @@ func (r *Run) ChargeTab(c *Context, origin chain.Asset, growth uint64, terms Tab
 // RelieveTab takes up to so many bytes off an origin's tab, and reports whether it had any. It takes nothing from a
 // transaction's budget of work.
 func (r *Run) RelieveTab(c *Context, origin chain.Asset, bytes uint64) (wasOwed bool) {
-	bank, metered := c.bank(), r.meter
-	defer func() { r.meter = metered }()
-	r.meter = meter{left: math.MaxUint64}
+	defer r.suspendMeter()()
+	bank := c.bank()
 	t, _ := tabs.Get(bank, origin)
 	if t.Owed == 0 {
 		return false
@@ -91,51 +91,49 @@ func (r *Run) RelieveTab(c *Context, origin chain.Asset, bytes uint64) (wasOwed 
 	return true
 }
 
-// mostFreeBans is how many accounts an issuer can have frozen on another ledger at no charge, though they hold none of its currency there.
-const mostFreeBans = 8192
+// carriers has the origin that brought a balance of a third ledger's currency, until its holder first spends some.
+var carriers = NewMap[holdingKey, chain.Asset]("via")
 
-var banBytes = EntrySize(len(BankNamespace+bans.prefix)+4+len(chain.Address{}), 0)
-
-// isFreeBan is true of every ban that stops funds which are on the ledger. A frozen holder keeps its balance, whose
-// bytes were paid for or are on a tab, so there can be no more of those bans than balances.
-func isFreeBan(bank *Context, b Ban) bool {
-	t, _ := tabs.Get(bank, b.Asset)
-	return t.FreeBans < mostFreeBans || b.Account == everyone || holdings.Has(bank, holdingKey{b.Account, b.Asset})
-}
-
-// setForeign begins or ends a ban of another ledger's. One that is free leaves the state's size as it is.
-func (b Ban) setForeign(bank *Context, isInForce bool) {
-	if !b.set(bank, isInForce) || bank.Rules < chain.WideRules {
-		return
-	}
-	switch t, _ := tabs.Get(bank, b.Asset); {
-	case isInForce && isFreeBan(bank, b):
-		t.FreeBans++
-		tabs.Set(bank, b.Asset, t)
-		bank.run.growth -= banBytes
-	case !isInForce && t.FreeBans > 0:
-		t.FreeBans--
-		tabs.Set(bank, b.Asset, t)
-		bank.run.growth += banBytes
+// NoteCarrier is for a transfer that has given its recipient a new balance.
+func (r *Run) NoteCarrier(c *Context, t *chain.Transfer) {
+	if key := (holdingKey{t.To, t.Asset}); t.Asset != t.Origin && holdings.Has(c.bank(), key) {
+		carriers.Set(c.bank(), key, t.Origin)
 	}
 }
 
-func sizeOfFreeBans(storedTab []byte) int64 {
-	t, _ := codec.Decode[tab](storedTab)
-	return int64(t.FreeBans) * banBytes
-}
-
-// A Forewarning is a freeze or a pause that waits in the provider's queue for a ledger. Packets bring it ahead of its turn.
-type Forewarning struct {
-	Ban
-	// Number is that of the transfer which carries it.
-	Number uint64
-}
-
-// HeedAhead begins a ban whose decree is still on its way. That decree comes later all the same, as does whatever ends
-// the ban, so the ledger needs no record of having been early.
-func (r *Run) HeedAhead(c *Context, f Forewarning) {
-	if bank := c.bank(); f.Number > highestHad(bank, f.Asset) && isFreeBan(bank, f.Ban) {
-		f.setForeign(bank, true)
+// RelieveForSpending is RelieveTab for an account that has spent a foreign currency. The tab is the one that its balance
+// went on the first time, and later that of the currency's own ledger.
+func (r *Run) RelieveForSpending(c *Context, account chain.Address, asset chain.Asset, bytes uint64) (wasOwed bool) {
+	defer r.suspendMeter()()
+	key := holdingKey{account, asset}
+	carrier, found := carriers.Get(c.bank(), key)
+	if !found {
+		return r.RelieveTab(c, asset, bytes)
 	}
+	before := r.growth
+	carriers.Delete(c.bank(), key)
+	return r.RelieveTab(c, carrier, bytes+uint64(before-r.growth))
+}
+
+func (r *Run) suspendMeter() (resume func()) {
+	metered := r.meter
+	r.meter = meter{left: math.MaxUint64}
+	return func() { r.meter = metered }
+}
+
+// checkTabPayment refuses what a tab account could never burn: another ledger's currency, or anything on the tab's own ledger.
+func (c *Context) checkTabPayment(kind string, asset chain.Asset, to chain.Address) error {
+	origin, isTab := to.Tab()
+	if !isTab || c.Rules < chain.WideRules {
+		return nil
+	}
+	isUsable := c.isOwn(asset) && !c.isOwn(origin)
+	if kind == MoveDeparture {
+		// Only the destination knows which currency is its own.
+		isUsable = !c.isOwn(asset)
+	}
+	if isUsable {
+		return nil
+	}
+	return ErrNoKey.Because("%v pays for the transfers of ledger %d to another, and only in that one's own currency", to, origin)
 }

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strconv"
 	"strings"
@@ -24,7 +25,19 @@ var (
 // TabAccount returns the account that pays for the state which an origin's transfers add to a ledger, once that origin's
 // tab there is full. Anybody can put the ledger's own currency in it, and nobody can take it out.
 func TabAccount(origin Asset) Address {
-	return ReservedAddress("tab of ledger " + strconv.FormatUint(uint64(origin), 10))
+	account := tabAccounts
+	binary.BigEndian.PutUint32(account[tabMarkBytes:], uint32(origin))
+	return account
+}
+
+// All tab accounts begin alike, so that a ledger can refuse funds which one could never use.
+var tabAccounts = ReservedAddress("tabs")
+
+const tabMarkBytes = len(Address{}) - 4
+
+// Tab returns the origin whose TabAccount an address is.
+func (a Address) Tab() (origin Asset, isTab bool) {
+	return Asset(binary.BigEndian.Uint32(a[tabMarkBytes:])), [tabMarkBytes]byte(a[:]) == [tabMarkBytes]byte(tabAccounts[:])
 }
 
 // MaxTransferMemo bounds a transfer's memo, in bytes.

@@ -83,7 +83,7 @@ func describeDestination(d app.Destination, report *app.CurrencyReport, isBelow 
 	}
 	reason := describeRefusal(d.Refusal)
 	if d.Refusal == app.FailureCode(app.ErrStateFull) && !isBelow(chain.WideRules) {
-		reason = "it has no room for more frozen accounts that hold nothing there; fund the tab account on it, or have its state limit raised"
+		reason = "it has no room to list more frozen accounts that hold nothing there, though it stops them; fund the tab account on it, or have its state limit raised"
 	}
 	if !slices.Contains(report.SentAgain, d.Ledger) {
 		return text + ", but the issuer's word has not got through: " + reason

@@ -32,7 +32,7 @@ Only the chosen design was built. The others were weighed by reading, and their 
 | What another ledger can add | Before | Now |
 | --- | --- | --- |
 | Accounts, balances of foreign assets, invitations, and what `OnArrival` stores | Up to three quarters of the limit | On the tab. Growth of under 64 bytes too, which could use the reserve beyond the limit |
-| Freezes and pauses | The same room, so they were refused with the rest | A pause, a holder's freeze and 8,192 others are free, and do not count: 0.8 MB for each issuer, and 102 bytes for each balance. Further ones go on the tab |
+| Freezes and pauses | The same room, so they were refused with the rest | A pause, a holder's freeze and 8,192 others are free, and do not count: 0.8 MB for each issuer, and 102 bytes for each balance. Further ones go on the tab, or in 1.4 MB of fingerprints |
 | Fingerprints of its transfers, even of refused ones | About 1 MB for each origin, counted | The same bound, not counted |
 | Refused transfers that wait in the exit | 1,024 a block, counted | The same bound, not counted. The exit empties three times as fast |
 | Records of the ledger's own transfers that a neighbour sends back | 100,000, counted | The same bound, not counted |
@@ -41,7 +41,11 @@ Only the chosen design was built. The others were weighed by reading, and their 
 | The provider's fee pool | An entry for each currency | Unchanged. Validators approved each |
 | A return's balance, and what `OnReturn` stores | Within the reserve beyond the limit | Unchanged. Each answers a transfer that the ledger chose to send, and refusing `OnReturn` would leave its application's books wrong |
 
-The records are not on the tab because none can be refused: a refusal is itself a record. They still take disk. If 254 hostile ledgers all kept their own queues full, the provider would hold some gigabytes beyond its limit.
+The records are not on the tab because none can be refused: a refusal is itself a record. They still take disk, about 350 bytes for a return on the provider.
+That bound grows with the square of the number of ledgers. The provider stops reading a ledger at 65,536 entries, but each other ledger may by then hold 16,384 of its transfers, and send them all back.
+If half of the hostile ledgers did that for the other half, 28 would leave 1.4 GB, and 254 would leave 95 GB. This is arithmetic, and was not run. Version 6 had the same bound.
+A limit on what one origin has in all queues would cure it, but would let a few stalled destinations close an honest ledger's way to the others. It needs a design before `chain.MaxLedgers` rises.
+
 The block that moves to version 7 scans those records once, to take them out of the size. Tabs start empty, so a ledger that was filled earlier takes freezes at once, and new customers only with a higher limit.
 
 | How another ledger can hold up a decree | Now |
@@ -54,13 +58,11 @@ The block that moves to version 7 scans those records once, to take them out of 
 ## Freezes beyond the allowance
 
 An issuer can be hostile too, so its freezes cannot all be free. Those of holders can: a frozen balance cannot leave, so there is at most one for each balance that was paid for or is on a tab.
-One case is left. With 8,192 freezes in force and a full tab, the freeze of an account that holds nothing is refused. If that account is then paid, it can spend until the next try, ten seconds later.
-
-Pausing the currency on that ledger until the refused freezes have got through would close it. That was not built. The ledger cannot tell when they all have, unless the issuer's echo says which refusals it has seen,
-and an issuer on an earlier version would leave the currency paused for good.
+With 8,192 freezes in force and a full tab, the freeze of an account that holds nothing goes back to its issuer. At first that account could then be paid, and spend. Now the freeze [holds by a fingerprint](bugs/refused-freeze-lets-spend.md).
 
 ## What it does not do
 
 - A retired ledger's tab stays, and so does its share of the common part, until its currency is used.
+- [What an application deletes](bugs/tab-fills-without-state.md) stays on the tab, up to the size of the state.
 - No query shows a tab. A sender learns that it is full from a refusal.
 - A ledger whose currency is in real use on the destination can spend the 256 bytes of each such transaction on dust.

@@ -46,7 +46,8 @@ func (b *Block) Receive(t chain.Transfer, refusal error) (taken bool) {
 		return false
 	}
 	x.arrivals.count++
-	if refusal == nil && t.Refusal == "" && x.run.IsGuarded() {
+	_, isToTab := t.To.Tab()
+	if refusal == nil && t.Refusal == "" && (x.run.IsGuarded() || isToTab && b.Rules >= chain.WideRules) {
 		refusal = x.react(t, app.PermitArrival)
 	}
 	sentBack := x.run.Receive(b.Context, t, func(credited int64) error { return b.welcome(t, refusal, credited) })
@@ -81,14 +82,16 @@ func (b *Block) welcome(t chain.Transfer, refusal error, credited int64) error {
 		// The pool grows only by an entry for each currency, and the validators approved each.
 		return nil
 	}
-	growth := x.run.Growth() - before
-	switch {
-	case b.Rules < chain.WideRules || t.Refusal != "":
-		return x.fitArrival(growth, t.Refusal != "")
-	case credited > 0 && b.bringsFee(&t):
-		return x.fitOnTab(t.Origin, growth, credited)
+	if b.Rules < chain.WideRules || t.Refusal != "" {
+		return x.fitArrival(x.run.Growth()-before, t.Refusal != "")
 	}
-	return x.fitOnTab(t.Origin, growth, 0)
+	var paid int64
+	if credited > 0 && b.bringsFee(&t) {
+		paid = credited
+	} else if credited > 0 {
+		x.run.NoteCarrier(b.Context, &t)
+	}
+	return x.fitOnTab(t.Origin, x.run.Growth()-before, paid)
 }
 
 // Forewarnings returns those that the block's packets have brought.
@@ -97,7 +100,7 @@ func (b *Block) Forewarnings() []app.Forewarning { return b.execution.arrivals.f
 // Forewarn replaces them.
 func (b *Block) Forewarn(all []app.Forewarning) { b.execution.arrivals.forewarnings = all }
 
-// HeedForewarnings follows the block's last Receive, which may have ended a ban that a later decree begins again.
+// HeedForewarnings follows the block's last Receive.
 func (b *Block) HeedForewarnings() {
 	for _, f := range b.Forewarnings() {
 		b.execution.run.HeedAhead(b.Context, f)

@@ -81,8 +81,15 @@ func requireSizeIsExact(t require.TestingT, machine *ledger.Machine) {
 	defer version.Release()
 	var size int64
 	for key, value, found := version.Seek(nil, nil); found; key, value, found = version.Seek(nil, append(bytes.Clone(key), 0)) {
-		if !bytes.HasPrefix(key, []byte("l/")) {
-			size += app.CountedSize(machine.Head().Moment(), key, value)
+		// Only the bank's and the provider's own entries may count for less than they take, and only under the newer rules.
+		at := machine.Head().Moment()
+		mayBeRecord := at.Rules >= chain.WideRules && (bytes.HasPrefix(key, []byte(app.BankNamespace)) || at.Ledger == chain.ProviderID)
+		switch {
+		case bytes.HasPrefix(key, []byte("l/")):
+		case mayBeRecord:
+			size += app.CountedSize(at, key, value)
+		default:
+			size += app.EntrySize(len(key), len(value))
 		}
 	}
 	require.EqualValues(t, size, machine.Head().Room.Size)

@@ -22,14 +22,16 @@ func (x *execution) fitOnTab(origin chain.Asset, growth, paid int64) error {
 	}
 	// The last quarter is for the ledger's own users. Tabs are left out here, or some neighbours could shut out the others.
 	size, limit := uint64(int64(x.room.Size)+x.run.Growth()), x.room.Limit()
-	crowded := limit - limit/4
-	if isEntry && size > crowded+app.OwedByAll(&c.View) {
+	crowded, owed := limit-limit/4, app.OwedByAll(&c.View)
+	if isEntry && size > crowded+owed {
 		return app.ErrStateFull
 	}
-	if growth <= paid {
+	// An application may have deleted what earlier arrivals stored. The tabs need never cover more than the whole state.
+	unpaid := min(growth-paid, int64(size)-int64(owed))
+	if unpaid <= 0 {
 		return nil
 	}
-	return x.run.ChargeTab(c, origin, uint64(growth-paid), app.TabTerms{Limit: limit, Price: x.room.Terms.Price, IsCrowded: size > crowded})
+	return x.run.ChargeTab(c, origin, uint64(unpaid), app.TabTerms{Limit: limit, Price: x.room.Terms.Price, IsCrowded: size > crowded})
 }
 
 // bringsFee reports whether a transfer has left its recipient with a fee in the ledger's own currency. That pays for a
@@ -45,22 +47,23 @@ const reliefPerTx = chain.PricedBytes / 4
 // moves, or that to which it sends. So the tab of a neighbour whose customers use this ledger empties by itself. events are the operations'.
 func (x *execution) relieveTab(events []chain.Event) {
 	for i := range events {
-		if neighbour, found := neighbourIn(&events[i]); found && x.run.RelieveTab(x.role.Context, neighbour, reliefPerTx) {
+		wasOwed := x.relieveFor(&events[i])
+		if wasOwed {
 			return
 		}
 	}
 }
 
-func neighbourIn(event *chain.Event) (_ chain.LedgerID, found bool) {
+func (x *execution) relieveFor(event *chain.Event) (wasOwed bool) {
 	switch event.Kind {
 	case chain.EventAssetMoved:
 		asset, err := strconv.ParseUint(event.Subject, 10, 32)
-		return chain.Asset(asset), err == nil
+		return err == nil && x.run.RelieveForSpending(x.role.Context, event.From, chain.Asset(asset), reliefPerTx)
 	case chain.EventSent:
 		t, described := chain.TransferOf(*event)
-		return t.Destination, described
+		return described && x.run.RelieveTab(x.role.Context, t.Destination, reliefPerTx)
 	}
-	return 0, false
+	return false
 }
 
 // DiscountRecords is for a role's move to version 7 of the rules.

@@ -52,6 +52,8 @@ type Batch struct {
 	Confirmed uint64
 	// Time is that of the header which proves it.
 	Time chain.Time
+	// Heard is a height of the provider from which the sender has had a packet, in a batch to the provider.
+	Heard uint64
 	// Dating says from which of the receiver's blocks the sender has taken transfers, if the proof has it.
 	Dating *app.Dating
 	// Rules is the sender's version, if the provider awaits a proof of it.
@@ -210,7 +212,7 @@ func Unpack(v *app.View, packet *chain.Packet) (*chain.Packet, *Batch, error) {
 	batch.readOffer(sender, place, fromQueue, batch.lastTakenBy(v))
 	batch.IsCutShort = proven.Err() != nil && batch.Dating != nil && batch.Dating.Retains
 	batch.readRules(proven, place)
-	batch.Time = header.Time
+	batch.Time, batch.Heard = header.Time, header.ProviderHeight
 	return log, batch, nil
 }
 

@@ -64,6 +64,9 @@ func (h *hub) queueDecree(to *line, t *chain.Transfer) error {
 	if !isListed && !h.hasRoom(to, t) {
 		return ErrQueueFull
 	}
+	if !isListed {
+		h.addOverflow(to, t)
+	}
 	h.enqueue(to, t)
 	h.noteQueued(to, t)
 	return nil

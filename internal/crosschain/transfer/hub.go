@@ -58,6 +58,9 @@ func Route(c *app.Context, batch *Batch) {
 	}
 	from := h.open(batch.Currency)
 	h.confirm(from, batch.Received)
+	if from.Confirmed > from.stored.Confirmed {
+		h.listOverflows(from, batch.Heard)
+	}
 	for _, t := range batch.Transfers {
 		if from.isBlocked(c.Rules) || mustWait(&c.View, from.currency, &t) {
 			break
@@ -104,6 +107,7 @@ func routeOwn(b *ledger.Block) *Batch {
 		outward = limit{count: app.ExitRoom, bytes: math.MaxInt}
 	}
 	out := readCounts(&b.View, chain.ProviderID, false)
+	out.Heard = b.Height - 1
 	out.readTransfers(&b.View, own.Received, false, outward)
 	Route(b.Context, out)
 	return out
@@ -116,6 +120,8 @@ type hub struct {
 	// These are about the batch's sender, for mayBeRepeat.
 	confirmed    uint64
 	unheardSince chain.Time
+	// issuers is 0 until partOf has counted them.
+	issuers int
 }
 
 type line struct {
@@ -128,8 +134,9 @@ type line struct {
 	isUnproven bool
 	// isWithheld means that its new transfers wait, after a stall.
 	isWithheld bool
-	// ahead is nil until it is needed.
-	ahead *forewarnings
+	// These are nil until they are needed.
+	ahead     *forewarnings
+	overflows *overflows
 }
 
 func (h *hub) open(currency chain.Asset) *line {
@@ -156,6 +163,7 @@ func (h *hub) save() {
 			links.Set(h.c, l.currency, l.Link)
 		}
 		h.saveForewarnings(l)
+		h.saveOverflows(l)
 	}
 }
 

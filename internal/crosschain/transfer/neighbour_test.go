@@ -25,8 +25,13 @@ const (
 // notes makes an arrival add as many bytes as its memo has, times a hundred.
 var notes = app.NewMap[app.TransferID, string]("note")
 
+var tearUp = app.NewOperation("tear-up", func(c *app.Context, id app.TransferID) error {
+	notes.Delete(c, id)
+	return nil
+})
+
 var noting = &app.Application{
-	Name: payments.Application.Name, Version: 1, Operations: []app.AnyOperation{payments.Pay},
+	Name: payments.Application.Name, Version: 1, Operations: []app.AnyOperation{payments.Pay, tearUp},
 	OnArrival: func(c *app.Context, t chain.Transfer) error {
 		if t.Memo == "slow" {
 			c.Spend(app.ArrivalWork / 2)

@@ -12,6 +12,8 @@ const (
 	QueueRoom = 32_768
 	// ownPlaces are kept for each origin beyond that room, from version 7. Fifteen origins that each took half of the rest would fill it.
 	ownPlaces = 64
+	// freezePlaces are further ones for freezes, of which each issuer has an equal part.
+	freezePlaces = 8192
 )
 
 // These came with version 3 of the rules, and leave out returns.
@@ -40,7 +42,7 @@ func (h *hub) hasRoom(to *line, t *chain.Transfer) bool {
 	used := to.Sent - to.Confirmed
 	if t.From != chain.FeePool || h.c.Rules >= chain.GuardedRules {
 		share, _ := shares.Get(h.c, pair{to.currency, t.Origin})
-		if h.c.Rules >= chain.WideRules && share < ownPlaces {
+		if h.c.Rules >= chain.WideRules && share < h.ownPlacesFor(t) {
 			return true
 		}
 		if t.IsDecree(h.c.Rules) || h.isFee(t, to) {
@@ -49,6 +51,13 @@ func (h *hub) hasRoom(to *line, t *chain.Transfer) bool {
 		used += share
 	}
 	return used < queueRoom(h.c.Rules)
+}
+
+func (h *hub) ownPlacesFor(t *chain.Transfer) uint64 {
+	if t.IsDecree(h.c.Rules) && isFreeze(t) {
+		return ownPlaces + uint64(h.partOf(freezePlaces))
+	}
+	return ownPlaces
 }
 
 func (h *hub) noteQueued(to *line, t *chain.Transfer) {
