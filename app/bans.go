@@ -30,6 +30,10 @@ type Ban struct {
 }
 
 func (c *Context) checkBans(books *View, m *Movement) error {
+	if m.Asset == c.run.currency && !c.run.hasIssuer {
+		// Any issuer can send a ledger a freeze, which would otherwise slow all its payments.
+		return nil
+	}
 	if bans.Has(books, Ban{m.Asset, everyone}) {
 		return ErrPaused.Because("the issuer has paused asset %d", m.Asset)
 	}

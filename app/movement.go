@@ -88,7 +88,7 @@ func (c *Context) judge(m Movement) error {
 func (r *Run) books(at Moment) *View {
 	if r.unmetered == nil {
 		r.unmetered = NewUnmeteredView(r.store, BankNamespace, at)
-		r.currency = r.unmetered.Currency()
+		r.currency, r.hasIssuer = r.unmetered.Currency(), !issueCell.Get(r.unmetered).Issuer.IsZero()
 	}
 	return r.unmetered
 }

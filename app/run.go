@@ -29,9 +29,10 @@ type Run struct {
 	hasRekeyed bool
 	// hasBans is false only if no issuer has ever frozen or paused anything here.
 	hasBans bool
-	// unmetered and currency are set by books.
+	// unmetered, currency and hasIssuer are set by books.
 	unmetered *View
 	currency  chain.Asset
+	hasIssuer bool
 	uses      *CollectionUses
 }
 
