@@ -43,7 +43,13 @@ type sample struct {
 	own map[int]float64
 }
 
-func (s sample) foreignSince(last sample) float64 {
+// add counts work of a low priority as idle time, since that gives way to a node.
+func (s *sample) add(c procfs.CPUStat) {
+	idle := c.Idle + c.Iowait + c.Nice
+	s.cores, s.idle, s.all = s.cores+1, s.idle+idle, s.all+idle+c.User+c.System+c.IRQ+c.SoftIRQ+c.Steal
+}
+
+func (s *sample) foreignSince(last sample) float64 {
 	if s.cores != last.cores || s.all <= last.all {
 		return 0
 	}
@@ -74,8 +80,7 @@ func sampleCores(nodes []int) (s sample) {
 	}
 	for _, number := range status.CpusAllowedList {
 		if c, found := stat.CPU[int64(number)]; found {
-			s.cores, s.idle = s.cores+1, s.idle+c.Idle+c.Iowait
-			s.all += c.Idle + c.Iowait + c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
+			s.add(c)
 		}
 	}
 	s.own = map[int]float64{}

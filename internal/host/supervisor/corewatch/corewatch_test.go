@@ -4,6 +4,7 @@ import (
 	"testing"
 	"testing/fstest"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -34,4 +35,11 @@ func TestForeignCoresAreNeitherIdleNorTheNodes(t *testing.T) {
 	require.InDelta(t, 1, after.foreignSince(before), 1e-9)
 	require.Zero(t, before.foreignSince(sample{}), "the first sample")
 	require.Zero(t, before.foreignSince(before), "no time has passed")
+}
+
+func TestWorkOfALowPriorityLeavesACoreToTheNodes(t *testing.T) {
+	var before, after sample
+	before.add(procfs.CPUStat{})
+	after.add(procfs.CPUStat{Nice: 7, Steal: 1, User: 2})
+	require.InDelta(t, 0.3, after.foreignSince(before), 1e-9)
 }
