@@ -35,24 +35,26 @@ The record's own time of reading stays, for a copy of plain files only, as by `f
 | The folder takes no label | A new file for each write | The same |
 
 "Another process" is told by an empty file that names the run which last opened the record. So a node's crash costs nothing, even where nothing can watch. A planned restart hands the name on in the environment.
-`init`, `moved` and `--forget` remove the file, so an operator's word holds for the next run. Release 0.5.0 left no such file, so the upgrade brings no doubt.
+`init`, `moved` and `--forget` replace the file with one that any run accepts, so an operator's word holds for the next run. Release 0.5.0 left no such file, and its record is [trusted if its memo is there](bugs/unwatched-record-is-trusted.md).
 
 ## What it costs
 
 - Nothing on Linux with `relatime` and a lasting `/dev/shm`, but that `ls -l` in a stopped validator's `signed/` now counts as a copy. A `chown` after a kill no longer does.
 - On `noatime`, in a new container and on macOS, a supervisor's start counts as a reboot. If validators with over two thirds of the power start so or stay down, and one does stay down, the rest wait for it or for `validator moved`. If all return, they wait 4 s.
   [No rule avoids both that and the fork](every-start-is-doubted.md#why-no-rule-does-both). We did not refuse such a start, because that would stop those validators at the upgrade.
-- Two system calls for each write of a record, and no flush. Their time was not measured.
+- Three system calls for each write of a record, and no flush. Their time was not measured.
 
 ## What can still fork
 
 - A copy through a read-only mount, or of the whole device, of a home whose own mount does keep times. [That stays open](bugs/unread-original-forks.md).
 - A copy that leaves the link out and also hides its reading of the files. So does a restore of plain files over the original of such a copy.
+- A restore over the original that sets the times back on the same link and file, as `rsync --atimes --inplace --ignore-times` does.
+- A copy that hid its reading under 0.5.0, which left no seal.
 - Where nothing can watch: a copy or a rollback while the same supervisor holds its nodes, or between an operator's word and the next start.
 
 ## Memos of deleted homes
 
-Each home left a memo in `/dev/shm` for each ledger, until the next reboot, and tests left them by the thousand. A second link now names the memo's folder and its device. A supervisor or signer that starts removes the memos whose folders are gone, and so do the tests as they end.
-It spares a folder on a device that it does not see, as in another container. This became safe only with the rule above: a memo that is removed by mistake brings doubt, where it used to turn a check off. Memos that 0.5.0 left for deleted homes name no folder, and stay until a reboot.
+Each home left a memo in `/dev/shm` for each ledger, until the next reboot, and tests left them by the thousand. A second link now names the memo's folder and [its mount](bugs/sound-seal-looks-broken.md). A supervisor or signer that starts removes the memos whose folders are gone, and so do the tests as they end.
+It spares a folder on a mount that it does not see, as in another container. This became safe only with the rule above: a memo that is removed by mistake brings doubt, where it used to turn a check off. Memos that 0.5.0 left for deleted homes name no folder, and stay until a reboot.
 
 A memo is now replaced by a rename. It used to be removed and made again, and a kill between the two would now bring doubt.

@@ -10,7 +10,16 @@ import (
 
 // Abandon takes the operator's word that no node holds the block that the ledger waits for at a height.
 func (l Ledger) Abandon(height uint64) error {
-	return change(l.Home, l.Genesis.Ledger, func(folder disk.FS) error { return signer.Abandon(folder, height) })
+	path := Folder(l.Home, l.Genesis.Ledger)
+	return change(l.Home, l.Genesis.Ledger, func(folder disk.FS) error {
+		wasUnwatched := isUnwatched(path)
+		err := signer.Abandon(folder, height)
+		// The write leaves a seal and a memo, which say nothing of the time before it.
+		if wasUnwatched && !isUnwatched(path) {
+			return errors.Join(err, signer.Doubt(folder))
+		}
+		return err
+	})
 }
 
 // NewestBlock returns the height up to which the ledger's node has blocks. It must not be running.

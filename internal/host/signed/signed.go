@@ -70,7 +70,7 @@ func (l Ledger) open(config signer.Config) (*Signer, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("the signer cannot use %s: %w", Folder(l.Home, l.Genesis.Ledger), err), folder.Close())
 	}
-	markRun(folder)
+	_ = markRun(folder, presentRun()) // A full disk must not stop a vote. Any older mark then stays.
 	return opened, nil
 }
 
@@ -146,7 +146,7 @@ func vouchAfter(folder disk.FS, failure error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(signer.Vouch(folder, boot), removeRuns(folder, ""))
+	return errors.Join(signer.Vouch(folder, boot), markRun(folder, anyRun))
 }
 
 func change(h home.Home, id chain.LedgerID, apply func(disk.FS) error) error {

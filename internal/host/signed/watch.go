@@ -16,8 +16,11 @@ import (
 
 // While no process holds a record, its seal watches for copies and its memo for rollbacks. Where either cannot, only the
 // process that last signed from the record knows that it has not been replaced. So an empty file beside the record names
-// that run, and any other doubts it. An operator's word removes the file, and so holds for the next run.
-const runPrefix = "run-"
+// that run, and any other doubts it. An operator's word puts anyRun in its place, and so holds for the next run.
+const (
+	runPrefix = "run-"
+	anyRun    = runPrefix + "next"
+)
 
 // runVariable hands the run on to the program that takes over this process at a planned restart.
 const runVariable = "HARBOR_RUN"
@@ -32,30 +35,33 @@ var presentRun = sync.OnceValue(func() string {
 	return run
 })
 
-func isRunOtherThan(run string) func(name string) bool {
-	return func(name string) bool { return strings.HasPrefix(name, runPrefix) && name != run }
-}
+func isRun(name string) bool { return strings.HasPrefix(name, runPrefix) }
+
+func isAnotherRun(name string) bool { return isRun(name) && name != presentRun() && name != anyRun }
 
 // isUnwatched reports whether a copy or a rollback of the record in a folder might have left no trace.
 func isUnwatched(folder string) bool {
 	names, err := disk.PeekNames(folder)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) || signer.NamesNoBoot(names) {
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist), signer.NamesNoBoot(names):
 		return true
+	case signer.HasRecord(names) && !slices.ContainsFunc(names, isRun):
+		// Release 0.5.0 left no seal either. To doubt that would stop a network whose upgrade one validator misses.
+		return disk.PeekMemo(folder) == nil
 	}
-	return slices.ContainsFunc(names, isRunOtherThan(presentRun())) && (disk.PeekMemo(folder) == nil || !disk.ShowsCopies(folder))
+	return slices.ContainsFunc(names, isAnotherRun) && (disk.PeekMemo(folder) == nil || !disk.ShowsCopies(folder))
 }
 
-// markRun may fail, since a full disk must not stop a vote. Any older mark then stays, and doubts more.
-func markRun(folder disk.FS) {
-	if mark, err := folder.Open(presentRun()); err == nil {
-		_, _ = mark.Close(), removeRuns(folder, presentRun())
+// markRun replaces the marks of all other runs.
+func markRun(folder disk.FS, run string) error {
+	mark, err := folder.Open(run)
+	if err != nil {
+		return err
 	}
-}
-
-func removeRuns(folder disk.FS, spared string) error {
+	_ = mark.Close() // It is empty.
 	names, err := folder.List()
 	for _, name := range names {
-		if isRunOtherThan(spared)(name) {
+		if isRun(name) && name != run {
 			err = errors.Join(err, folder.Remove(name))
 		}
 	}

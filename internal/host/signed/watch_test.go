@@ -84,3 +84,38 @@ func TestARecordThatCannotBeReadPassesDoubtToANewConsumer(t *testing.T) {
 	require.False(t, signer.MayHaveForgottenLaunch(folder, boot, 50))
 	require.True(t, signer.MayHaveForgottenLaunch(filepath.Join(folder, "record"), boot, 50), "a file cannot be listed")
 }
+
+func forgetMemo(t *testing.T, l Ledger) {
+	require.NoError(t, change(l.Home, l.Genesis.Ledger, func(folder disk.FS) error { disk.SetMemo(folder, nil); return nil }))
+}
+
+func TestAbandoningABlockEndsNoDoubt(t *testing.T) {
+	provider, folder := hasVoted(t)
+	require.NoError(t, provider.Abandon(1))
+	require.False(t, recall(t, provider).Standing.Lost)
+
+	endRun(t, folder)
+	forgetMemo(t, provider)
+	require.NoError(t, provider.Abandon(1))
+	require.True(t, recall(t, provider).Standing.Lost, "the memo of that write says nothing of the record before it")
+}
+
+func TestASnapshotFromBeforeTheUpgradeIsDoubtedInANewContainer(t *testing.T) {
+	for _, isNewContainer := range []bool{false, true} {
+		provider, folder := hasVoted(t)
+		if disk.PeekMemo(folder) == nil {
+			t.Skip("this machine keeps no memos")
+		}
+		// Release 0.5.0 left neither.
+		require.NoError(t, os.Remove(filepath.Join(folder, presentRun())))
+		require.NoError(t, os.Remove(filepath.Join(folder, "seal")))
+		if isNewContainer {
+			forgetMemo(t, provider)
+		}
+		require.Equal(t, isNewContainer, recall(t, provider).Standing.Lost)
+
+		require.NoError(t, provider.ConfirmMove())
+		forgetMemo(t, provider)
+		require.False(t, recall(t, provider).Standing.Lost, "the operator's word was given in a container of its own")
+	}
+}
