@@ -54,7 +54,7 @@ func (d *Dir) SetMemo(memo []byte) {
 const (
 	memoFolder  = "/dev/shm"
 	draftSuffix = ".new"
-	// claimInfix is followed by the number of a device. A link of that name leads to the memo's folder there.
+	// claimInfix is followed by the name of a mount. A link of that name leads to the memo's folder there.
 	claimInfix = ".on-"
 )
 
@@ -62,19 +62,19 @@ const (
 func claimMemo(folder string) string {
 	path := memoPath(folder)
 	if whole, err := filepath.Abs(folder); err == nil && path != "" {
-		claim := path + claimInfix + deviceOf(whole)
+		claim := path + claimInfix + mountOf(whole)
 		_, _ = os.Remove(claim), os.Symlink(whole, claim) // Without it the memo stays until the next reboot.
 	}
 	return path
 }
 
-// SweepMemos removes this user's memos of folders that have been deleted. It spares those on a device that it does not
+// SweepMemos removes this user's memos of folders that have been deleted. It spares those on a mount that it does not
 // see, as in another container. A memo that is removed by mistake makes its signer unsure, and never too sure.
 func SweepMemos() {
 	claims, _ := filepath.Glob(fmt.Sprintf("%s/harbor-%d-*%s*", memoFolder, os.Geteuid(), claimInfix))
 	for _, claim := range claims {
-		memo, device, _ := strings.Cut(claim, claimInfix)
-		if folder, err := os.Readlink(claim); err == nil && deviceOf(folder) == device && isGone(folder, memo) {
+		memo, mount, _ := strings.Cut(claim, claimInfix)
+		if folder, err := os.Readlink(claim); err == nil && mountOf(folder) == mount && isGone(folder, memo) {
 			_, _, _ = os.Remove(memo), os.Remove(memo+draftSuffix), os.Remove(claim)
 		}
 	}
@@ -86,15 +86,24 @@ func isGone(folder, memo string) bool {
 	return errors.Is(err, fs.ErrNotExist) || present != "" && present != memo
 }
 
-// deviceOf names the device that a path is on, or would be on if it were made.
-func deviceOf(path string) string {
-	info, err := os.Stat(path)
+// mountOf names the mount that a path is on, or would be on if it were made. It goes by the folder that is mounted, since
+// containers' volumes share a device.
+func mountOf(path string) string {
+	resolved, err := filepath.EvalSymlinks(path)
 	if parent := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
-		return deviceOf(parent)
+		return mountOf(parent)
 	} else if err != nil {
 		return ""
 	}
-	return fmt.Sprint(info.Sys().(*syscall.Stat_t).Dev)
+	for resolved != "/" && !isMountPoint(resolved) {
+		resolved = filepath.Dir(resolved)
+	}
+	info, err := os.Stat(resolved)
+	if err != nil {
+		return ""
+	}
+	stat := info.Sys().(*syscall.Stat_t)
+	return fmt.Sprintf("%x-%x", stat.Dev, stat.Ino)
 }
 
 // memoPath goes by the folder's identity, since containers give different folders one path. Without one it is empty.

@@ -19,7 +19,7 @@ const sealName = "seal"
 // Seal gives a folder an unbroken seal, if its file system has such links.
 func Seal(folder FS) {
 	if d, isReal := folder.(*Dir); isReal {
-		_ = makeSeal(filepath.Join(d.path, sealName)) // ShowsCopies is false without one.
+		_ = makeSeal(filepath.Join(d.path, sealName), time.Now()) // ShowsCopies is false without one.
 	}
 }
 
@@ -40,7 +40,7 @@ func PeekBrokenSeal(path string) bool {
 func ShowsCopies(path string) bool {
 	trial := filepath.Join(path, sealName+"-"+rand.Text())
 	defer func() { _ = os.Remove(trial) }() // One that is left over means nothing.
-	if _, err := os.Lstat(filepath.Join(path, sealName)); err != nil || makeSeal(trial) != nil {
+	if _, err := os.Lstat(filepath.Join(path, sealName)); err != nil || makeSeal(trial, time.Now()) != nil {
 		return false
 	}
 	_, unread := os.Readlink(trial)
@@ -48,15 +48,24 @@ func ShowsCopies(path string) bool {
 	return unread == nil && err == nil && read.Read.Unix() != 0
 }
 
-func makeSeal(path string) error {
-	if info, err := os.Lstat(path); err != nil || info.Mode().Type() != fs.ModeSymlink {
-		// A program that follows links leaves a plain file in its copy. It needs a target that exists.
+func makeSeal(path string, now time.Time) error {
+	info, notThere := os.Lstat(path)
+	stamp, err := linkStamp(path)
+	// A program that follows links leaves a plain file in its copy, and a backup of hard links shares the link's times.
+	isOwnLink := notThere == nil && err == nil && info.Mode().Type() == fs.ModeSymlink && stamp.Links == 1
+	if !isOwnLink || int64(stamp.Identity.Born) > now.UnixNano() {
 		_ = os.Remove(path)
+		// A program that follows links needs a target that exists.
 		if err := os.Symlink(lockName, path); err != nil {
 			return err
 		}
+		if stamp, err = linkStamp(path); err != nil {
+			return err
+		}
 	}
-	return unix.UtimesNanoAt(unix.AT_FDCWD, path, []unix.Timespec{{}, unix.NsecToTimespec(time.Now().UnixNano())}, unix.AT_SYMLINK_NOFOLLOW)
+	// The file system's clock may be ahead, and a link that was written before it was made looks restored.
+	written := max(now.UnixNano(), int64(stamp.Identity.Born))
+	return unix.UtimesNanoAt(unix.AT_FDCWD, path, []unix.Timespec{{}, unix.NsecToTimespec(written)}, unix.AT_SYMLINK_NOFOLLOW)
 }
 
 func checkSeal(path string) (isBroken bool, _ error) {

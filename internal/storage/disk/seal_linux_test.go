@@ -2,7 +2,9 @@ package disk
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -32,4 +34,31 @@ func TestAFolderThatKeepsNoTimesOfReadingShowsNoCopies(t *testing.T) {
 	}
 	require.False(t, ShowsCopies(path))
 	require.False(t, PeekBrokenSeal(path), "the trial leaves the seal alone")
+}
+
+func TestASealHoldsThoughTheClockHasGoneBack(t *testing.T) {
+	path := t.TempDir()
+	require.NoError(t, makeSeal(filepath.Join(path, sealName), time.Now()))
+	require.NoError(t, makeSeal(filepath.Join(path, sealName), time.Now().Add(-time.Hour)))
+	require.False(t, PeekBrokenSeal(path))
+}
+
+func TestAFolderSharesNoSealWithABackupOfHardLinks(t *testing.T) {
+	own, linked := filepath.Join(t.TempDir(), sealName), filepath.Join(t.TempDir(), sealName)
+	require.NoError(t, makeSeal(own, time.Now()))
+	if !ShowsCopies(filepath.Dir(own)) {
+		t.Skip("this file system keeps no times of reading")
+	}
+	require.NoError(t, os.Link(own, linked))
+	require.NoError(t, makeSeal(own, time.Now()))
+	_, err := os.Readlink(linked)
+	require.NoError(t, err)
+	require.False(t, PeekBrokenSeal(filepath.Dir(own)), "only an older backup was copied")
+
+	require.NoError(t, os.Remove(linked))
+	require.NoError(t, os.Link(own, linked))
+	_, err = os.Readlink(own)
+	require.NoError(t, err)
+	require.NoError(t, makeSeal(linked, time.Now()))
+	require.True(t, PeekBrokenSeal(filepath.Dir(own)), "a backup's signer mends only its own")
 }

@@ -30,6 +30,13 @@ func stampAt(base int, path string, flags int, name string) (Stamp, error) {
 	return stamp, nil
 }
 
+// isMountPoint is true of every folder before Linux 5.8, which does not say. No memo is then swept.
+func isMountPoint(folder string) bool {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, folder, 0, 0, &stat)
+	return err != nil || stat.Attributes_mask&unix.STATX_ATTR_MOUNT_ROOT == 0 || stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+}
+
 func (f file) leaveNoTrace() {
 	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unnoticed) // Only its owner may. Another's reading is then noticed, which errs on the safe side.
 }

@@ -31,3 +31,6 @@ func linkStamp(path string) (Stamp, error) {
 func stampFrom(stat *unix.Stat_t, read time.Time) Stamp {
 	return Stamp{Identity{stat.Ino, uint64(stat.Btim.Nano())}, time.Unix(stat.Mtim.Unix()), time.Unix(stat.Ctim.Unix()), uint64(stat.Nlink), read}
 }
+
+// isMountPoint serves only the sweep of memos, which only Linux keeps.
+func isMountPoint(string) bool { return true }
