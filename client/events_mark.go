@@ -23,11 +23,12 @@ func (r *eventReader) checkChain(pages []EventPage) error {
 // checkMark is for a reader that will not read its cursor's block, and so cannot leave it to checkChain.
 func (r *eventReader) checkMark(ctx context.Context) error {
 	after := r.filter.After
-	if r.isMarkChecked || after.Mark == 0 || after.markedHeight() > r.last {
-		return nil
-	}
+	// A ledger's last block has no child to check it by, so this is also for a reader that has just read it.
 	if end := r.fate.End; end != nil && end.Height == after.markedHeight() && end.Hash != (chain.Hash{}) {
 		return r.compareMark(end.Hash.Mark())
+	}
+	if r.isMarkChecked || after.Mark == 0 || after.markedHeight() > r.last {
+		return nil
 	}
 	// The block before a cursor may have been pruned, and its child names it.
 	height := min(after.Height, r.last)

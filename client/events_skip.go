@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"slices"
+
+	"connectrpc.com/connect"
 )
 
 // seek passes over the blocks before the filter's period, once on each ledger.
@@ -17,7 +19,8 @@ func (r *eventReader) seek(ctx context.Context) error {
 		}
 		r.last = newest.Header.Height
 	}
-	if err := r.checkMark(ctx); err != nil {
+	// A block that has been pruned is either before the period, or ends the reader when it comes to read.
+	if err := r.checkMark(ctx); err != nil && connect.CodeOf(err) != connect.CodeOutOfRange {
 		return err
 	}
 	// The last block is always read, so the cursor never passes the ledger's end.

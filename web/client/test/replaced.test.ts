@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Header } from "../src/chain/header.js";
+import { type Header, hashHeader } from "../src/chain/header.js";
 import { EventReader } from "../src/ledger/events.js";
 import type { Catalog, Entry } from "../src/standing/catalog.js";
 import { headerAfter, placeOf } from "./places.js";
@@ -52,4 +52,23 @@ test("a stored cursor is refused once the block that it had read is replaced", a
       /block 2 of ledger 1 was replaced/,
     );
   }
+});
+
+test("a reader does not go on to a successor from a last block that was replaced", async () => {
+  const first = headerAfter(undefined, "v0");
+  const [lost, replacement] = [headerAfter(first, "v1"), headerAfter(first, "v2")];
+  const served = [first, lost];
+  const end = { height: 2, hash: hashHeader(replacement) };
+  const ledger = {
+    id: 1,
+    name: "quill",
+    prover: { fateWithEnd: async () => (served.length > 0 ? {} : { end, successor: 2 }) },
+    history: { highest: 2, stopsShort: () => false },
+    nodes: { ask: async () => ({ page: [{ header: served.shift(), results: [] }] }) },
+  } as unknown as Entry;
+  const catalog = { byId: async () => ledger } as unknown as Catalog;
+  const pages = new EventReader(catalog, { after: "1:0@1", follow: true }).read(ledger, async () => ledger);
+  assert.equal(placeOf((await pages.next()).value?.cursor), "2:0@1");
+  assert.equal(placeOf((await pages.next()).value?.cursor), "3:0@1");
+  await assert.rejects(pages.next(), /block 2 of ledger 1 was replaced/);
 });

@@ -122,7 +122,12 @@ export class EventReader {
       const { end, successor } = fate;
       const block = unread.shift();
       if (cursor.height > (end?.height ?? goalHeight)) {
-        if (cursor === start && (successor || !follow)) await this.#endure(() => this.#checkMark(ledger, start, fate));
+        // A ledger's last block has no child to check it by, so this is also for a reader that has just read it.
+        if (end?.hash && /[^0]/.test(end.hash)) {
+          if (cursor.mark !== undefined && markOf(end.hash) !== cursor.mark) refuseReplaced(ledger.id, end.height);
+        } else if (cursor === start && (successor || !follow)) {
+          await this.#endure(() => this.#checkMark(ledger, start, fate));
+        }
         if (successor) return successor;
         if (!follow) break;
         await this.#rest();
@@ -158,14 +163,10 @@ export class EventReader {
     if (standing && standing.state !== "ended" && isAhead()) refuseCursor(ledger);
   }
 
-  /** Checks the mark of a cursor after which no block is left to read. */
+  /** Checks the mark of a cursor after which no block is left to read, if no end names that block. */
   async #checkMark(ledger: Entry, cursor: Cursor, { end, successor }: Fate): Promise<void> {
-    const [{ id, nodes, history }, { signal }, height] = [ledger, this.#options, markedHeight(cursor)];
+    const [{ nodes, history }, { signal }, height] = [ledger, this.#options, markedHeight(cursor)];
     if (cursor.mark === undefined || height > (end?.height ?? history.highest)) return;
-    if (end?.hash && /[^0]/.test(end.hash)) {
-      if (markOf(end.hash) !== cursor.mark) refuseReplaced(id, height);
-      return;
-    }
     const asked = nodes.ask((attempt) => history.header(attempt, height), signal);
     // A predecessor's nodes do not run for ever, and a reader that has all of its blocks must get on without them.
     const signed = await (successor ? asked.catch(() => undefined) : asked);
