@@ -172,9 +172,9 @@ func (r *batchRun) readPayments() ([]payouts.Payment, error) {
 		if row.Amount == 0 {
 			return nil, fmt.Errorf("%s: row %d: the amount is 0; remove that row", r.path, row.Number)
 		}
-		if row.Memo != "" && row.Memo != r.draft.Memo {
+		if other := slices.IndexFunc(row.Memos, func(memo string) bool { return memo != r.draft.Memo }); other >= 0 {
 			return nil, fmt.Errorf("%s: row %d has the memo %s, but every payment of a batch has that of --memo, which guards against paying it twice; "+
-				"remove that column, or pay the rows of each memo from a file of their own with --memo", r.path, row.Number, chain.Quote(row.Memo, 40))
+				"remove that column, or pay the rows of each memo from a file of their own with --memo", r.path, row.Number, chain.Quote(row.Memos[other], 40))
 		}
 		if row.HasPoint {
 			r.pointRow = cmp.Or(r.pointRow, row.Number)

@@ -21,8 +21,9 @@ func TestABatchDropsNoMemoInSilence(t *testing.T) {
 	t.Parallel()
 	sh := startDevnet(t, "--validators 1 --consumers 0")
 	const pay = "pay --ledger provider --from alice --memo may --batch"
-	for _, title := range []string{"memo", "Payment Memo", "depositMemo", "memo_id", "Destination tag"} {
+	for _, title := range []string{"memo", "Payment Memo", "depositMemo", "memo_id", "Destination tag", "memoValue", "Mémo", "Dest. tag", "Tag"} {
 		sh.refuse("row 3 has the memo", pay, sh.file("account,amount,"+title+"\nbob,10,\ncarol,20,customer seven\n"))
 	}
+	sh.refuse(`row 2 has the memo "7"`, pay, sh.file("account,amount,memo,deposit tag\nbob,10,may,7\n"))
 	require.EqualValues(sh, 2, sh.json(pay, sh.file("account,amount,memo,memorandum\nbob,10,,a\ncarol,20,may,b\n"))["paid"])
 }

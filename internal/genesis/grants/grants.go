@@ -74,8 +74,8 @@ type Row struct {
 	Number int
 	// HasPoint means that the amount has a decimal mark. See ErrPoint.
 	HasPoint bool
-	// Memo is the first cell that is not empty under a title such as "Payment memo".
-	Memo string
+	// Memos are the cells that are not empty under titles such as "Payment memo".
+	Memos []string
 }
 
 // ReadRows reads a table of accounts and amounts, as any spreadsheet saves one. Without a header
@@ -120,7 +120,7 @@ func ReadRows(file io.Reader, resolve Resolver) ([]Row, error) {
 		if total += grant.Amount; total > chain.MaxAmount {
 			return nil, fmt.Errorf("row %d: the total passes the limit of %d on a ledger's supply", r.number, chain.MaxAmount)
 		}
-		grants = append(grants, Row{grant, r.number, hasPoint(r.cell(layout.amount)), r.firstOf(memos)})
+		grants = append(grants, Row{grant, r.number, hasPoint(r.cell(layout.amount)), r.filledIn(memos)})
 	}
 	if err := cmp.Or(layout.checkEven(rows), layout.checkNotes(rows)); err != nil {
 		return nil, err
@@ -150,11 +150,13 @@ func (r row) cell(column int) string {
 	return ""
 }
 
-func (r row) firstOf(columns []int) (cell string) {
+func (r row) filledIn(columns []int) (cells []string) {
 	for _, column := range columns {
-		cell = cmp.Or(cell, r.cell(column))
+		if cell := r.cell(column); cell != "" {
+			cells = append(cells, cell)
+		}
 	}
-	return cell
+	return cells
 }
 
 // readRows reads up to limit rows, or all if limit is negative. With an error it returns the rows before.

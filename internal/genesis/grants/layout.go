@@ -65,8 +65,8 @@ func columnsTitled(r row, titles []string) (columns []int) {
 	return columns
 }
 
-// memoTitle matches what exchanges call the text by which they credit a deposit.
-var memoTitle = regexp.MustCompile(`(?i)memo(?:s|id|text|tag)?(?:\PL|$)|(?:dest|destination|deposit)\PL?tag`)
+// memoTitle matches what exchanges call the text by which they credit a deposit, but no "memory" or "memorandum".
+var memoTitle = regexp.MustCompile(`(?i)m[eé]\pM?mo(?:[^r]|ref|$)|(?:^|\PL)tag(?:\PL|$)|(?:dest|destination|deposit)\PL*tag`)
 
 func (l layout) memoColumns() (columns []int) {
 	for column, title := range l.header.cells {
