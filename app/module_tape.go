@@ -12,13 +12,14 @@ type Tape interface {
 	Play()
 	// Missed reports whether the real run has left some of the guess unused.
 	Missed() bool
-	// Footprints yields what each call of the real run has used of the processor, in the form of package rewrite.
+	// Footprints yields what each call since Record or Play has used of the processor, in the form of package rewrite.
 	Footprints() iter.Seq[[]byte]
 }
 
-// A ModuleStep is the Step of an operation that a module runs.
-type ModuleStep interface {
-	// CheckFootprint is the footprint of the call that has decoded it.
+// A ModuleCheck is the Step of an operation that a module runs, or the error with which the module has refused one.
+type ModuleCheck interface {
+	DecodingWork() uint64
+	// CheckFootprint is the footprint of that call.
 	CheckFootprint() []byte
 }
 

@@ -10,11 +10,12 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/sandbox/rewrite"
 )
 
 // A module's own code takes nine tenths of its block's time. So a window of transactions is first checked and guessed on
 // several cores, each on the state from before the window. Then they run in order, as on one core, and their tapes spare
-// them the module's code wherever the guess was right. No result depends on anything that is decided in this file.
+// them the module's code wherever the guess was right. No result depends on a window, on a guess or on the number of cores.
 
 const (
 	// More guessers would mostly wait for the run in order, and each needs an instance of the module.
@@ -40,11 +41,11 @@ type moduleWindow struct {
 
 type guessedTx struct {
 	decodedTx
-	// cost is the work of its guess, if it has one.
-	cost uint64
+	// checkWork is that of its checks, and cost that of its guess, if it has one.
+	checkWork, cost uint64
 }
 
-// guessAhead is lookAhead for a module. It also settles the work of each transaction, once that has been yielded.
+// guessAhead is lookAhead for a module. It also reprices each transaction, once that has been yielded.
 func (x *execution) guessAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
 	return func(yield func(decodedTx) bool) {
 		w := x.moduleWindow()
@@ -88,12 +89,13 @@ func (x *execution) checkSome(w *moduleWindow, txs []*chain.Tx) []guessedTx {
 		w.decoders[i].reset()
 	}
 	count := shareOut(len(txs), mostWorkAhead, func(guesser, i int) uint64 {
-		tape := w.txs[i].tape
-		tx := x.decodeTx(&w.decoders[guesser], &watched{watch: x.rules.Watch}, txs[i])
-		tape.Record()
-		tx.tape = tape
-		w.txs[i] = guessedTx{decodedTx: tx}
-		return unpaidWorkOf(tx)
+		d := &w.decoders[guesser]
+		earlier := len(d.steps)
+		tx := x.decodeTx(d, &watched{watch: x.rules.Watch}, txs[i])
+		tx.tape = w.txs[i].tape
+		tx.tape.Record()
+		w.txs[i] = guessedTx{decodedTx: tx, checkWork: checkWorkOf(d.steps[earlier:], tx.err)}
+		return w.txs[i].checkWork
 	})
 	return w.txs[:count]
 }
@@ -117,13 +119,13 @@ func (x *execution) runGuessed(w *moduleWindow, tx *guessedTx, yield func(decode
 	txs, before := x.used.Txs, x.used.Work
 	tx.tape.Play()
 	goesOn = yield(tx.decodedTx)
-	work := x.used.Work - before
-	if x.used.Txs > txs {
-		x.repriceCalls(tx.decodedTx, work)
-	} else {
-		x.module.refused += unpaidWorkOf(tx.decodedTx)
+	if x.used.Txs == txs {
+		x.module.refused += tx.checkWork
+	} else if x.head.Rules >= chain.WideRules {
+		x.used.Work = before + repriced(&x.module.warm, tx.decodedTx, x.used.Work-before)
 	}
-	if w.waste -= min(work/workPerWaste, w.waste); tx.tape.Missed() {
+	w.waste -= min((x.used.Work-before)/workPerWaste, w.waste)
+	if tx.tape.Missed() {
 		w.waste += tx.cost
 	}
 	return goesOn
@@ -169,6 +171,7 @@ type guesser struct {
 	changes *overlay
 	run     *app.Run
 	context *app.Context
+	warm    rewrite.Warm
 }
 
 func (x *execution) newGuesser(reading *sync.Mutex) *guesser {
@@ -205,6 +208,7 @@ func (g *guesser) guess(tx decodedTx) (cost uint64) {
 			return nil
 		})
 	})
+	cost = repriced(&g.warm, tx, cost)
 	if g.x.tree.IsOnDisk() {
 		cost += diskReadWork * g.reads.count
 	}
@@ -212,7 +216,7 @@ func (g *guesser) guess(tx decodedTx) (cost uint64) {
 }
 
 func isHarborsOwn(step app.Step) bool {
-	_, isModules := step.(app.ModuleStep)
+	_, isModules := step.(app.ModuleCheck)
 	return !isModules
 }
 

@@ -51,21 +51,18 @@ func (x *execution) growModuleWork() {
 	}
 }
 
-// repriceCalls follows a transaction that the block has taken, and that has done so much work.
-func (x *execution) repriceCalls(tx decodedTx, work uint64) {
-	if x.head.Rules < chain.WideRules {
-		return
-	}
+// repriced returns what a transaction's work counts for in a block, once it has run through its tape.
+func repriced(warm *rewrite.Warm, tx decodedTx, work uint64) uint64 {
 	var fuel int64
 	for _, step := range tx.steps {
-		if own, isModules := step.(app.ModuleStep); isModules {
-			fuel += x.module.warm.Refund(own.CheckFootprint())
+		if check, isModules := step.(app.ModuleCheck); isModules {
+			fuel += warm.Refund(check.CheckFootprint())
 		}
 	}
 	for footprint := range tx.tape.Footprints() {
-		fuel += x.module.warm.Refund(footprint)
+		fuel += warm.Refund(footprint)
 	}
-	x.used.Work = x.used.Work - work + uint64(max(int64(work)-fuel/rewrite.FuelPerWork, 0))
+	return uint64(max(int64(work)-fuel/rewrite.FuelPerWork, 0))
 }
 
 // checksNoMore reports whether the block leaves out all further transactions, unread. Without this, a leader could
@@ -74,13 +71,21 @@ func (x *execution) checksNoMore() bool {
 	return !x.used.HasRoom(x.role.Rules, 0) || x.module.refused > chain.MostModuleWork(x.head.Settings.BlockInterval)
 }
 
-// unpaidWorkOf returns the work of a transaction's checks. Those that have failed count as the most that they may take.
-func unpaidWorkOf(tx decodedTx) (work uint64) {
-	if errors.Is(tx.err, ErrOperation) {
-		return app.TxWork / 2
+// checkWorkOf returns the work of a transaction's checks, given the steps that have passed and why the next has not.
+func checkWorkOf(passed []app.Step, failure error) (work uint64) {
+	add := func(check app.ModuleCheck) {
+		work += check.DecodingWork() + uint64(rewrite.FloatFuel(check.CheckFootprint()))/rewrite.FuelPerWork
 	}
-	for _, step := range tx.steps {
-		work += step.DecodingWork()
+	for _, step := range passed {
+		if check, isModules := step.(app.ModuleCheck); isModules {
+			add(check)
+		}
+	}
+	if failure != nil {
+		var check app.ModuleCheck
+		if errors.As(failure, &check) {
+			add(check)
+		}
 	}
 	return work
 }

@@ -62,11 +62,11 @@ func (o *operation) Decode(body []byte) (app.Step, error) {
 	return s, nil
 }
 
-// A step implements app.Step. Nothing in a module outlives a call, so each call decodes the body again.
+// A step implements app.Step and app.ModuleCheck. Nothing in a module outlives a call, so each call decodes the body again.
 type step struct {
 	operation *operation
 	body      []byte
-	checked   *checked
+	*checked
 }
 
 // checked is what the check of an operation has reported.
@@ -103,15 +103,26 @@ func runCheck(check *part, body []byte) (*checked, error) {
 	call.checked, call.request.Header.Sender = new(checked), anySender
 	work, err := call.run(check, body)
 	// A faulty hint costs its fuel, and fails nothing.
-	if call.checked.work = work; call.checked.isValid {
-		call.checked.footprint = bytes.Clone(call.request.Footprint)
+	call.checked.work, call.checked.footprint = work, bytes.Clone(call.request.Footprint)
+	if call.checked.isValid {
 		return call.checked, nil
 	}
 	if err == nil {
 		err = app.ErrFailed.Because("the module did not check the operation")
 	}
-	return nil, err
+	return nil, failedCheck{err, call.checked}
 }
+
+// A failedCheck implements app.ModuleCheck.
+type failedCheck struct {
+	error
+	*checked
+}
+
+func (f failedCheck) Unwrap() error { return f.error }
+
+func (c *checked) DecodingWork() uint64   { return c.work }
+func (c *checked) CheckFootprint() []byte { return c.footprint }
 
 func (c *checked) heldBytes() int {
 	return cap(c.keys) + cap(c.accounts)*len(chain.Address{}) + cap(c.footprint)
@@ -130,13 +141,13 @@ func (c *checked) note(call abi.Call, argument []byte) {
 }
 
 func (s *step) Hint(h *app.Hints) {
-	for _, account := range s.checked.accounts {
+	for _, account := range s.accounts {
 		if account != anySender {
 			h.Account(account)
 		}
 	}
 	var space [app.MaxKeyBytes]byte
-	for rest := s.checked.keys; len(rest) > 0; rest = rest[1+int(rest[0]):] {
+	for rest := s.keys; len(rest) > 0; rest = rest[1+int(rest[0]):] {
 		key := append(space[:0], rest[1:1+int(rest[0])]...)
 		if at := bytes.Index(key, anySender[:]); at >= 0 {
 			copy(key[at:], h.Sender[:])
@@ -145,13 +156,9 @@ func (s *step) Hint(h *app.Hints) {
 	}
 }
 
-// CheckFootprint implements app.ModuleStep.
-func (s *step) CheckFootprint() []byte { return s.checked.footprint }
-
 func (s *step) Apply(c *app.Context) error { return s.operation.apply.change(c, s.body) }
-func (s *step) FirstRules() uint32         { return max(s.checked.rules, s.operation.marks.Rules) }
+func (s *step) FirstRules() uint32         { return max(s.rules, s.operation.marks.Rules) }
 func (s *step) IsVital() bool              { return s.operation.marks.IsVital }
-func (s *step) DecodingWork() uint64       { return s.checked.work }
 
 // CheckUnder has nothing to add, since modules are newer than all rules that check less.
 func (*step) CheckUnder(uint32) error { return nil }

@@ -172,7 +172,7 @@ func TestWrongGuessesAddLittleWork(t *testing.T) {
 		}
 	}
 	require.Greater(t, calls.Load(), int64(turns*each))
-	require.Less(t, calls.Load(), int64(turns*each*4/3))
+	require.Less(t, calls.Load(), int64(turns*each*3/2), "to guess every one would take twice as many")
 }
 
 func TestABlockGetsBackWhatItsCallsPaidForWarmMemory(t *testing.T) {
@@ -194,11 +194,23 @@ func TestABlockGetsBackWhatItsCallsPaidForWarmMemory(t *testing.T) {
 func TestALeaderCannotKeepValidatorsCheckingWhatNoBlockHolds(t *testing.T) {
 	var calls atomic.Int64
 	n, l := found(t, compiled(t).Observed(func(Usage) { calls.Add(1) }))
-	for range 1000 {
+	for range 2000 {
 		l.Send("alice", slip("loop-in-check"))
 	}
 	calls.Store(0)
 	n.Step()
 	require.Empty(t, l.Last().Body.Txs)
-	require.Less(t, calls.Load(), int64(300))
+	// Each check takes 500 units of the turn's 300,000, and a window is checked ahead.
+	require.Less(t, calls.Load(), int64(800))
+}
+
+// After an upgrade, pools may hold many operations that the new module refuses at once.
+func TestCheapRefusalsKeepNoTransactionOut(t *testing.T) {
+	n, l := found(t, compiled(t).Application)
+	for range 1000 {
+		l.Send("alice", chain.Operation{Kind: "mint", Body: []byte{0xff}})
+	}
+	sent := l.Send("alice", items.Mint.With(items.Minting{Item: 1}))
+	n.Step()
+	require.NotZero(t, sent.Height)
 }

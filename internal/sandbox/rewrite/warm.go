@@ -30,7 +30,15 @@ type Warm struct {
 
 // Refund takes a call's footprint, and returns how much more fuel the call has paid than its time is worth. It may be negative.
 func (w *Warm) Refund(footprint []byte) (fuel int64) {
-	return w.refundMarks(footprint[floatsBytes:]) - floatFuel*int64(binary.LittleEndian.Uint64(footprint))
+	return w.refundMarks(footprint[min(floatsBytes, len(footprint)):]) - FloatFuel(footprint)
+}
+
+// FloatFuel returns what is added to a call for its floats. One that was never made has an empty footprint.
+func FloatFuel(footprint []byte) int64 {
+	if len(footprint) == 0 {
+		return 0
+	}
+	return floatFuel * int64(binary.LittleEndian.Uint64(footprint))
 }
 
 // refundMarks takes a call without marks for one that may have touched anything.

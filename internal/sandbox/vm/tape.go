@@ -27,7 +27,7 @@ type Tape struct {
 	size  int
 	// next is the recording for the next call, and used counts those that have held to their end.
 	next, used int
-	// footprints has those of the real run end to end, and ends where each does.
+	// footprints has those of this run end to end, and ends where each does.
 	footprints []byte
 	ends       []int
 }
@@ -54,6 +54,7 @@ func (t *Tape) Record() {
 	const kept = 2
 	calls := t.calls[:cap(t.calls)]
 	clear(calls[min(kept, len(calls)):])
+	t.Play()
 	t.isRecording, t.calls, t.size = true, calls[:0], 0
 }
 
@@ -84,7 +85,7 @@ func (t *Tape) Run(p *Program, r *Request) (fuel int64, err error) {
 	case t == nil:
 		return p.Run(r)
 	case t.isRecording:
-		return t.record(p, r)
+		fuel, err = t.record(p, r)
 	case t.next < len(t.calls) && t.calls[t.next].isOf(p, r):
 		t.next++
 		fuel, err = t.calls[t.next-1].play(r)
