@@ -107,7 +107,7 @@ func newSession(v *app.View, c *app.Context) *session {
 }
 
 func (s *session) end() {
-	*s = session{reply: s.reply, nothing: s.nothing, request: vm.Request{Footprint: s.request.Footprint[:0]}}
+	*s = session{reply: s.reply, nothing: s.nothing, request: vm.Request{Footprint: s.request.Footprint[:0], Instance: s.request.Instance}}
 	sessions.Put(s)
 }
 

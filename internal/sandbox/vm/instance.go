@@ -29,6 +29,8 @@ type Request struct {
 	Host  Host
 	// Footprint is set by Run, which uses its memory again.
 	Footprint []byte
+	// Instance is set by Run too. A goroutine that passes it on keeps its caches warm.
+	Instance uint64
 }
 
 // MaxInputBytes is what fits in a guest's inbox.
@@ -37,7 +39,8 @@ const MaxInputBytes = abi.InboxBytes - abi.HeaderBytes
 // Run makes a call, and returns the fuel that is left. Its error is a *Trap or the host's own, and is the same on
 // every node. Whatever else goes wrong, such as a lack of memory, makes it panic with an app.Fault.
 func (p *Program) Run(r *Request) (fuel int64, err error) {
-	i := p.take()
+	i := p.take(r.Instance)
+	r.Instance = i.number
 	defer p.release(i)
 	i.prepare(r.Fuel)
 	inbox := i.writable(uint64(p.image.inbox), uint64(abi.HeaderBytes+len(r.Input)))
@@ -68,6 +71,7 @@ func (p *Program) Run(r *Request) (fuel int64, err error) {
 // how an import finds it without a look-up.
 type instance struct {
 	context.Context
+	number               uint64
 	image                *image
 	guest                api.Module
 	entry                api.Function
@@ -92,7 +96,7 @@ type instance struct {
 }
 
 func (p *Program) instantiate() (*instance, error) {
-	i := &instance{Context: context.Background(), image: &p.image}
+	i := &instance{Context: context.Background(), image: &p.image, number: p.made.Add(1)}
 	all, err := mapMemory()
 	if err != nil {
 		return nil, fmt.Errorf("there is no memory for a module: %w", err)

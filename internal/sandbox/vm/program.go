@@ -11,7 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
@@ -49,6 +51,7 @@ type Program struct {
 	image       image
 	interpreter func() (*Program, error)
 
+	made  atomic.Uint64
 	mutex sync.Mutex
 	idle  []*instance
 }
@@ -141,11 +144,15 @@ func (p *Program) takeImage(data []byte) error {
 	return first.guest.Close(first)
 }
 
-func (p *Program) take() *instance {
+// take prefers the instance with a number, whose memory is likely in this core's cache.
+func (p *Program) take(number uint64) *instance {
 	p.mutex.Lock()
-	if last := len(p.idle) - 1; last >= 0 {
-		i := p.idle[last]
-		p.idle = p.idle[:last]
+	if at := len(p.idle) - 1; at >= 0 {
+		if own := slices.IndexFunc(p.idle, func(i *instance) bool { return i.number == number }); own >= 0 {
+			at = own
+		}
+		i := p.idle[at]
+		p.idle = slices.Delete(p.idle, at, at+1)
 		p.mutex.Unlock()
 		return i
 	}
