@@ -1,5 +1,7 @@
 # What a module costs a node
 
+**Since this entry,** handlers [run on several cores](modules-at-speed.md).
+
 ## The problem
 
 At 2,000 transactions a second, a node of `items` as a module took 0.29 to 0.33 cores, where the target is 0.15. Its p99 was 60 to 100 ms over native code's, and it took
