@@ -87,5 +87,5 @@ func RulesFor(genesis *chain.Genesis, application *app.Application) (ledger.Rule
 	if application == nil || application.Name != genesis.Terms.Application {
 		return ledger.Rules{}, fmt.Errorf("%s runs the application %q, which this program lacks", genesis.Name, genesis.Terms.Application)
 	}
-	return ledger.Rules{Role: consumer.NewRole(), Application: application}, application.Check()
+	return ledger.Rules{Role: consumer.NewRole(), Application: application}, application.CheckAlone()
 }
