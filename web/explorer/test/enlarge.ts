@@ -9,7 +9,7 @@ import {
   QueryResponseSchema,
   shiftPort,
 } from "@harbor/client/api";
-import type { Page } from "playwright-core";
+import type { Page, Route } from "playwright-core";
 
 const realSlots = 4;
 const names = Array.from({ length: 150 }, (_, index) => `validator-${index}`);
@@ -24,6 +24,9 @@ export function changed<Schema extends DescMessage>(
   change(answer);
   return Buffer.from(toBinary(schema, answer));
 }
+
+/** Returns the options that fetch a call for an invented ledger, which a node would refuse by its name. */
+export const forPortsOwnLedger = (route: Route) => ({ headers: { ...route.request().headers(), accept: "*/*" } });
 
 function enlargeLists(json: string): string {
   const answer = JSON.parse(json);
@@ -48,7 +51,8 @@ export async function enlarge(page: Page, providerUrl: string): Promise<() => Pr
   await page.route("**/harbor.v1.LedgerService/*", async (route) => {
     const { port, pathname } = new URL(route.request().url());
     const slot = Number(port) - Number(new URL(providerUrl).port);
-    const response = await route.fetch({ url: shiftPort(providerUrl, slot < realSlots ? slot : 1) + pathname });
+    const url = shiftPort(providerUrl, slot < realSlots ? slot : 1) + pathname;
+    const response = await route.fetch({ url, ...(slot >= realSlots && forPortsOwnLedger(route)) });
     let body = await response.body();
     const call = response.ok() && pathname.split("/").at(-1);
     if (call === "GetStatus")

@@ -7,7 +7,7 @@ import { Key } from "@harbor/client";
 import { QueryResponseSchema } from "@harbor/client/api";
 import { Devnet } from "../../client/test/devnet.js";
 import { Visitor } from "./chromium.js";
-import { changed } from "./enlarge.js";
+import { changed, forPortsOwnLedger } from "./enlarge.js";
 
 const devnet = new Devnet();
 const payee = Key.generate().address;
@@ -55,7 +55,8 @@ test("a retired ledger is read by its id after a newer one has taken its slot", 
   const asked = new Set<string | undefined>();
   const tessel = await devnet.api("v0", "tessel");
   await visitor.page.route("**/Query", async (route) => {
-    const response = await route.fetch();
+    const isInvented = route.request().headers().accept?.endsWith("ledger=40");
+    const response = await route.fetch(isInvented ? forPortsOwnLedger(route) : {});
     const body = changed(QueryResponseSchema, await response.body(), (answer) => {
       if (route.request().postDataBuffer()?.includes('"ledger_id":40'))
         Object.assign(answer, { failure: "", answerJson: '{"currency": 40}' });
