@@ -9,9 +9,10 @@
 # PROGRAMS is the folder of the release to time. The load and the audit are always those of LAB, which is this
 # checkout's bin/harbor-lab. Four validators share one list of cores, or there is one validator for each list.
 # LEDGERS is 1 for one consumer, or else counts the provider too. RATES are of all ledgers together, as a list or
-# as FIRST:LAST:STEP. Each lasts STEP seconds (8), of which the first RAMP (2) lead up to it. The first runs twice, to warm up.
+# as FIRST:LAST:STEP. Each lasts STEP seconds (8), of which the first RAMP (2) lead up to it. Half of the first comes before them, to warm up.
 #
 # ACCOUNTS is 1000000, and LAYOUT has more flags for `harbor-lab layout`. Homes go under TMPDIR. AUDIT=0 skips the audit.
+# MODULE is a file from `harbor app build internal/sandbox/testdata/items`. The one ledger is then that of items, moved to it.
 # KEEP names a folder for the logs, the files for `harbor-lab report`, and highest.txt, which shows where the time went at the highest rate.
 # PROFILE is a rate at which v0's nodes save a profile there.
 # shellcheck disable=SC2086 # LAYOUT is meant to split.
@@ -22,9 +23,10 @@ read -ra cores <<<"$2"
 [ ${#cores[@]} -gt 1 ] || cores=("$2" "$2" "$2" "$2")
 IFS=: read -r first last stride <<<"$5"
 [ -z "$last" ] || first=$(seq -s, "$first" "$stride" "$last")
-rates=$(jq -rn "[$first] | [.[0]] + . | map(. / $ledgers) | join(\",\")")
+rates=$(jq -rn "[$first] | [.[0] / 2] + . | map(. / $ledgers) | join(\",\")")
 chosen=() consumers=$((ledgers - 1))
 [ "$ledgers" -gt 1 ] || chosen=(--ledger quill) consumers=1
+[ -z "${MODULE:-}" ] || chosen=(--ledger tessel) consumers=2
 
 work=$(mktemp -d "${TMPDIR:-/tmp}/harbor-rate.XXXXXX") started=()
 out=${KEEP:-$work} && mkdir -p "$out"
@@ -42,6 +44,13 @@ for i in "${!cores[@]}"; do
   started+=($!)
 done
 lab load "${chosen[@]}" --rate 20 --duration 1s >/dev/null 2>&1
+if [ -n "${MODULE:-}" ]; then
+  "$programs/harbor" consumer upgrade tessel --module "$MODULE" --from v0 >/dev/null
+  # The command fails for a vote that is no longer needed.
+  for i in "${!cores[@]}"; do "$programs/harbor" consumer upgrade tessel --proposal 1 --from "v$i" >/dev/null 2>&1 || true; done
+  # Every node compiles it.
+  sleep 10
+fi
 taskset -c "$load_cores" "$lab_program" record --out "$out/host" &
 recorder=$! && started+=($!)
 

@@ -19,16 +19,20 @@ const (
 	// wherever two files were joined.
 	magic    = "HBH1"
 	maxFrame = 1 << 20
+	// maxWaitingFrames is about 100 MB, or half a minute at 150,000 transactions a second.
+	maxWaitingFrames = 1024
 )
 
 // A Writer appends to a history file from any number of goroutines. A nil Writer records nothing.
 type Writer struct {
 	mutex sync.Mutex
 	file  *os.File
-	open  map[chain.Domain]*Batch
-	frame []byte
-	seed  uint64
-	err   error
+	// open is nil once the file is closed.
+	open map[chain.Domain]*Batch
+	seed uint64
+	// frames wait for a goroutine that writes them, so that a disk which stalls adds nothing to the load's waits.
+	frames  chan []byte
+	written chan error
 }
 
 // Create starts a history file for the load with that seed.
@@ -37,9 +41,20 @@ func Create(path string, seed uint64) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot write the history: %w", err)
 	}
-	w := &Writer{file: file, seed: seed, open: map[chain.Domain]*Batch{}}
-	_, w.err = file.WriteString(magic)
+	w := &Writer{file: file, seed: seed, open: map[chain.Domain]*Batch{}, frames: make(chan []byte, maxWaitingFrames), written: make(chan error, 1)}
+	_, err = file.WriteString(magic)
+	go func() { w.written <- w.writeFrames(err) }()
 	return w, nil
+}
+
+// writeFrames goes on taking frames after a write has failed, and returns that failure.
+func (w *Writer) writeFrames(err error) error {
+	for frame := range w.frames {
+		if err == nil {
+			_, err = w.file.Write(frame)
+		}
+	}
+	return err
 }
 
 // Tx records a transaction's outcome.
@@ -63,6 +78,9 @@ func (w *Writer) add(domain chain.Domain, record func(*Batch)) {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.open == nil {
+		return
+	}
 	batch := w.open[domain]
 	if batch == nil {
 		batch = &Batch{Domain: domain, Seed: w.seed}
@@ -74,11 +92,9 @@ func (w *Writer) add(domain chain.Domain, record func(*Batch)) {
 }
 
 func (w *Writer) flush(batch *Batch) {
-	w.frame = codec.Append(append(w.frame[:0], 0, 0, 0, 0), batch)
-	binary.BigEndian.PutUint32(w.frame, uint32(len(w.frame)-4))
-	if w.err == nil {
-		_, w.err = w.file.Write(w.frame)
-	}
+	frame := codec.Append(make([]byte, 4, 24*batch.size()), batch)
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-4))
+	w.frames <- frame
 	batch.Txs, batch.Blocks, batch.Reads = batch.Txs[:0], batch.Blocks[:0], batch.Reads[:0]
 }
 
@@ -89,10 +105,15 @@ func (w *Writer) Close() error {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.open == nil {
+		return nil
+	}
 	for _, batch := range w.open {
 		w.flush(batch)
 	}
-	if err := errors.Join(w.err, w.file.Close()); err != nil {
+	w.open = nil
+	close(w.frames)
+	if err := errors.Join(<-w.written, w.file.Close()); err != nil {
 		return fmt.Errorf("cannot write the history: %w", err)
 	}
 	return nil
