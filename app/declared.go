@@ -1,6 +1,7 @@
 package app
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -114,7 +115,7 @@ func (a *Application) checkCollections() error {
 }
 
 // CheckAlone is Check for a program that is to run the application's blocks. Check must guess whose a collection is, and a
-// handler may use any that its program declares. So this refuses a name that the builder's packages declare in two places.
+// handler may use any that its program declares. So this refuses a name that the builder's packages declare twice.
 func (a *Application) CheckAlone() error {
 	if err := a.Check(); err != nil {
 		return err
@@ -124,14 +125,26 @@ func (a *Application) CheckAlone() error {
 	if !slices.ContainsFunc(a.scopes(), isBuilders) {
 		return nil
 	}
-	for _, name := range slices.Sorted(maps.Keys(declared.collections)) {
-		all := slices.DeleteFunc(slices.Clone(declared.collections[name]), func(d declaration) bool { return d.isLocal || !isBuilders(d.scope) })
-		if other := slices.IndexFunc(all, func(d declaration) bool { return d != all[0] }); other >= 0 {
-			return fmt.Errorf("this program has two collections named %q, at %s and at %s, and application %s might use both; "+
-				"rename one, or build each application as a program of its own", name, all[0].place, all[other].place, a.Name)
+	// One call may declare its name again only as often as a function has built some application.
+	builds := 1
+	for h, count := range declared.handlers {
+		if !h.isLocal && isBuilders(h.scope) {
+			builds = max(builds, count)
 		}
 	}
-	return nil
+	var clashes []error
+	for _, name := range slices.Sorted(maps.Keys(declared.collections)) {
+		all := slices.DeleteFunc(slices.Clone(declared.collections[name]), func(d declaration) bool { return d.isLocal || !isBuilders(d.scope) })
+		other := slices.IndexFunc(all, func(d declaration) bool { return d != all[0] })
+		if other < 0 && len(all) > builds {
+			other = builds
+		}
+		if other >= 0 {
+			clashes = append(clashes, fmt.Errorf("this program has two collections named %q, at %s and at %s, and application %s might use both; "+
+				"rename one, or build each application as a program of its own", name, all[0].place, all[other].place, a.Name))
+		}
+	}
+	return errors.Join(clashes...)
 }
 
 // isBuilders reports whether a scope is outside Harbor's own code. Harbor's tests keep their builders' programs in testdata.

@@ -52,5 +52,7 @@ func TestOneFunctionMayDeclareANameAgainOnlyToBuildItsApplicationAgain(t *testin
 
 func TestACollectionFromBeneathAnotherApplicationCountsToo(t *testing.T) {
 	require.ErrorContains(t, lodger.Application.CheckAlone(), `two collections named "q"`)
+	require.ErrorContains(t, lodger.Application.CheckAlone(), `two collections named "shelf"`)
+	require.NotContains(t, lodger.Application.CheckAlone().Error(), `"count"`, "its function builds an application each time")
 	require.NoError(t, items.Application.CheckAlone(), "a built-in application uses nothing of a builder's")
 }

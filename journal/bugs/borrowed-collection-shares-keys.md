@@ -37,6 +37,9 @@ and its builder makes two programs of it, which changes no stored key. Native pr
 
 `Application.Check` and `apptest` keep the older guess, since one test binary may import several applications. There the handlers' real uses are watched.
 
+Another tester (a model) then declared a name twice from one place, in a loop beneath another application, and the program started. One place may now repeat a name only as often as the program has built one of its applications.
+The message lists every such name.
+
 **Not covered.** A collection that a handler declares as it runs, after the start.
 
 **Test.** `TestHandlersThatUseTwoCollectionsOfOneNameFailTheTest`, and `TestACollectionFromBeneathAnotherApplicationCountsToo`, which was the expected failure and now calls the check that nodes make.
