@@ -186,6 +186,9 @@ func TestAReaderMissesNoDepositInABlockThatReplacesOneThatItHasRead(t *testing.T
 		_, _, err = deposits(7000, cursor)
 		require.ErrorIs(t, err, client.ErrCursorUndone, "after %v", cursor)
 	}
+	amounts, _, err = deposits(7000, client.Cursor{Height: stored[0].Height, Ledger: 1})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{7000}, amounts, "from the start of that block, as the error advises")
 }
 
 func TestAnOldBatchRunsAgainAtANodeThatNeverHadItsBlock(t *testing.T) {
