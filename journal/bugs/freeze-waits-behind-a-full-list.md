@@ -21,4 +21,5 @@ The places beyond the common ones were divided for 256 ledgers. They are now div
 **What is left.** While a queue is full, it takes 60 to 380 of an issuer's freezes, depending on how many of its own transfers wait there. The rest are repeated. To lift that, the queue would have to be unbounded for a hostile issuer too.
 A relay that leaves the list out can make replaced freezes wait their turn.
 
-**Tests.** `TestEveryFreezeOfALongListOvertakesOneNeighboursTransfers` and `TestAnIssuersFreezesOvertakeWhileOthersKeepTheListAndTheQueueFull` failed before. `TestAnEarlierUnfreezeEndsNoFreezeThatHasOvertakenIt` guards the new record. These run ledgers in one process.
+**Tests.** `TestEveryFreezeOfALongListOvertakesOneNeighboursTransfers` and `TestAnIssuersFreezesOvertakeWhileOthersKeepTheListAndTheQueueFull` failed before. `TestAnEarlierUnfreezeEndsNoFreezeThatHasOvertakenIt` fails without the new record.
+`TestFreezesOvertakeAndEndRightThroughCutsStallsAndATakeover` draws freezes, pauses, dust and faults at random. It passed 25 seeds, and keeps three. These run ledgers in one process.

@@ -1,6 +1,7 @@
 package transfer_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -147,4 +148,44 @@ func TestFreezesThatEndOnASuccessorOfAnEarlierVersionLeaveNoTrace(t *testing.T) 
 	require.Less(t, heir.Head().Room.Size, uint64(mib))
 	requireExactSize(t, heir)
 	s.must(heir, "bob", payIn(s.usd.ID(), carol))
+}
+
+func TestFreezesOvertakeAndEndRightThroughCutsStallsAndATakeover(t *testing.T) {
+	for seed := range uint64(3) {
+		s, random := newStreet(t, 0, 1), rand.New(rand.NewPCG(seed, 0))
+		accounts := make([]chain.Address, 900)
+		for i := range accounts {
+			accounts[i] = s.stranger()
+		}
+		for round := range 8 {
+			repeat(s.hostile[0], random.IntN(1500), func() chain.Operation { return remit(s.quill, s.hostile[0].ID(), 1, "slow") })
+			s.Run(2 * chain.Second)
+			repeat(s.usd, random.IntN(2000), func() chain.Operation { return freeze(accounts[random.IntN(len(accounts))], random.IntN(3) > 0) })
+			s.usd.Send("alice", pause(random.IntN(2) == 0))
+			s.steps(random.IntN(4))
+			victim := []*ledgertest.Ledger{s.quill, s.usd, s.Provider}[random.IntN(3)]
+			fault := []*bool{&victim.Cut, &victim.Stopped}[random.IntN(2)]
+			*fault = true
+			s.steps(random.IntN(7))
+			*fault = false
+			if round == 5 {
+				s.quill.Stopped = true
+				s.retire(s.quill)
+				s.quill = s.LaunchAs(s.NewSuccessor("heir", s.quill))
+			}
+			s.Run(20 * chain.Second)
+			onQuill := map[chain.Address]bool{}
+			for _, account := range frozenOn(s.quill, s.usd.ID()) {
+				onQuill[account] = true
+			}
+			for _, account := range frozenOn(s.usd, s.usd.ID()) {
+				require.True(t, onQuill[account], "seed %d, round %d", seed, round)
+			}
+			require.True(t, isPausedOn(s.quill, s.usd.ID()) || !isPausedOn(s.usd, s.usd.ID()), "seed %d, round %d", seed, round)
+		}
+		s.settle(s.quill)
+		require.Equal(t, frozenOn(s.usd, s.usd.ID()), frozenOn(s.quill, s.usd.ID()))
+		require.Equal(t, isPausedOn(s.usd, s.usd.ID()), isPausedOn(s.quill, s.usd.ID()))
+		requireNothingAhead(t, s.Provider, s.quill)
+	}
 }
