@@ -51,6 +51,9 @@ Each review now works out the earliest time at which the next could act. No time
 What is left is spread thin: 2.0 µs to encode and sign, 1.2 to verify, 1.9 in the sender's books, and the rest in drawing accounts, HTTP/2 and the collector.
 Most of the books are cache misses, since a receipt comes most of a second after its transaction left. We guessed that hashing would lead, and it is a tenth.
 
+With 13 ledgers, on cores that other work shared, the load once fell 5 s behind its plan on all of them. The cause was not traced. They did share one lock, under which the history was written,
+so a goroutine of its own now writes it. A run whose load falls far behind says so, and its figure is too low.
+
 ### Climbing
 
 `--climb` keeps one plan and one sender through all rates. Separate runs would begin each rate from an idle ledger, which measures the onset and not the rate.

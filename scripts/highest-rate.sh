@@ -43,7 +43,7 @@ for i in "${!cores[@]}"; do
   taskset -c "${cores[i]}" "$programs/harbor" validator run --home "$HARBOR_HOME/devnet/v$i" >"$out/v$i.log" 2>&1 &
   started+=($!)
 done
-lab load "${chosen[@]}" --rate 20 --duration 1s >/dev/null 2>&1
+lab load "${chosen[@]}" --rate 20 --duration 1s >"$work/first" 2>&1 || { cat "$work/first" "$out/v0.log" >&2 && exit 1; }
 if [ -n "${MODULE:-}" ]; then
   "$programs/harbor" consumer upgrade tessel --module "$MODULE" --from v0 >/dev/null
   # The command fails for a vote that is no longer needed.

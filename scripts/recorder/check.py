@@ -172,6 +172,13 @@ class Record:
         first = FIRST_FUNDS[line] if self.line[asset] == line and account in self.ready["rich"] else 0
         return first + self.funds.get((line, self.line[asset], account), self.offset[ledger] + height)
 
+    def balance_as_shown(self, ledger, account, height):
+        """The ledger's own currency as its nodes had it, also in blocks that were later given up."""
+        if not self.given_up[ledger] or not self.past_the_end(ledger, height):
+            return self.balance(ledger, ledger, account, height)
+        moves = [e for b in self.given_up[ledger] if b.height <= height for _, e in b.events if e["kind"] in ("transfer", "fee", "burn")]
+        return self.balance(ledger, ledger, account, len(self.chains[ledger])) + sum(int(e["amount"]) * ((e["to"] == account) - (e["from"] == account)) for e in moves)
+
     def provider_events(self, *kinds):
         return [(block, e) for block in self.chains[0] for _, e in block.events if e["kind"] in kinds]
 
@@ -324,7 +331,7 @@ def refusals(r):
                 r.expect(signed["managed"], f"{who} refused {tx_id}, of a plain key, as {code}")
             elif code in ("fee_too_low", "unknown_sender"):
                 height = int(answer["height"])
-                least = min(r.balance(ledger, ledger, signed["payer"] or signed["sender"], h) for h in range(min(height, r.height_at(ledger, line["began"])) - 8, height + 2))
+                least = min(r.balance_as_shown(ledger, signed["payer"] or signed["sender"], h) for h in range(min(height, r.height_at(ledger, line["began"])) - 8, height + 2))
                 r.expect(least < 50, f"{who} refused {tx_id} as {code}, though its sender had {least}")
             else:
                 r.expect(code in (None, "catching_up", "pool_full", "expires_too_soon"), f"{who} refused the sound {tx_id} as {code}")
