@@ -105,7 +105,9 @@ Three validators had three cores each, with 200,000 accounts and steps of 8 s. T
 | All three | 13,000 | 1.19 | 1.31 | 16,000, at the hard limit |
 | All three, 10,000 for 64 s | 10,000 | 1.43 in the half with the jump, then 1.14 | 1.13 | |
 
-Those ran before blocks were [sized by processor time](../internal/engine/flow/cores.go).
+Those ran before blocks were [sized by processor time](../internal/engine/flow/cores.go). After that change the machine was never quiet, and **the table has not been repeated.**
+Three runs had work of a low priority beside them. In the one that recorded it, that took 2.3 of each validator's three cores. Two held 5,000 with a p99 of 1.22 s, and had 2.0 and 3.6 s at 10,000; the third had 1.8 s at 5,000.
+At 10,000 the recorded run saved 9,000 a second, and its blocks were run 33 ms after their stamp. So the window bounded them, and not the limit of work.
 
 ## Hostile modules
 
@@ -118,6 +120,7 @@ Four validators had one core each, and one was stopped for a quarter of the time
 | Slow in every fourth | One in 2.5 s | 4 | No |
 
 A module that switches gets the hard limit for its slow turns, whose rounds then probably fail until the window has shrunk. That slows only its own ledger, which it could as well stop. No faulty leader was run.
+These runs too are from before the new window. The module of [the first bug](bugs/slow-module-bans-slower-validator.md) got nobody banned under either.
 
 ## Wrong guesses
 
