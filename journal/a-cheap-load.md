@@ -51,8 +51,11 @@ Each review now works out the earliest time at which the next could act. No time
 What is left is spread thin: 2.0 µs to encode and sign, 1.2 to verify, 1.9 in the sender's books, and the rest in drawing accounts, HTTP/2 and the collector.
 Most of the books are cache misses, since a receipt comes most of a second after its transaction left. We guessed that hashing would lead, and it is a tenth.
 
+Two kinds of load cost far more. `--single-calls` took 115 µs a transaction in one run, and was not profiled. With `--uniform`, accounts past the first million
+are derived at each use, which by arithmetic adds 36 µs. Give those more cores, or more machines.
+
 With 13 ledgers, on cores that other work shared, the load once fell 5 s behind its plan on all of them. The cause was not traced. They did share one lock, under which the history was written,
-so a goroutine of its own now writes it. A run whose load falls far behind says so, and its figure is too low.
+so a goroutine of its own now writes it. The next run, on cores just as full, fell 1 s behind. A run whose load falls far behind says so, and its figure is too low.
 
 ### Climbing
 
