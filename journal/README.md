@@ -87,6 +87,7 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 | [cuts-and-dead-leaders](cuts-and-dead-leaders.md) | A validator seeks a carrier on suspicion, and collectors show their skips to those who still wait |
 | [idle-blocks-and-restarts](idle-blocks-and-restarts.md) | Where an idle node's and a restart's time goes, and why pacing the dials did not help |
 | [old-stalls-retried](old-stalls-retried.md) | Two kinds of stall, tried again on real processes |
+| [one-steady-window](one-steady-window.md) | One steady window, and quotas in place of credit |
 
 ### Floods and budgets
 
@@ -256,3 +257,4 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 | [stricter-bounds-restored](stricter-bounds-restored.md) | Bounds that had been eased, and which went back |
 | [review-of-the-judges-excuses](review-of-the-judges-excuses.md) | What the outside judge excuses, and why |
 | [pages-that-disagreed](pages-that-disagreed.md) | How each disagreement in the manual was settled |
+| [an-honest-simulator](an-honest-simulator.md) | Rented machines in the simulator, and a table of hard cases |

@@ -389,3 +389,15 @@ Each file here is listed once. Most are fixed. The manual lists those that are [
 - [neighbour-fills-state](neighbour-fills-state.md)
 - [reflink-original-forks](reflink-original-forks.md)
 - [unlimited-stack-stops-program](unlimited-stack-stops-program.md)
+- [early-flood-expires](early-flood-expires.md)
+- [follower-of-a-parked-entry](follower-of-a-parked-entry.md)
+- [foreign-freeze-slows-payments](foreign-freeze-slows-payments.md)
+- [freeze-waits-behind-a-full-list](freeze-waits-behind-a-full-list.md)
+- [mark-misses-last-block](mark-misses-last-block.md)
+- [one-sender-shuts-others-out](one-sender-shuts-others-out.md)
+- [refused-freeze-lets-spend](refused-freeze-lets-spend.md)
+- [sound-seal-looks-broken](sound-seal-looks-broken.md)
+- [subnormal-floats-outlast-their-fuel](subnormal-floats-outlast-their-fuel.md)
+- [tab-account-loses-funds](tab-account-loses-funds.md)
+- [tab-fills-without-state](tab-fills-without-state.md)
+- [unwatched-record-is-trusted](unwatched-record-is-trusted.md)
