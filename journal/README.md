@@ -98,6 +98,7 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 | [unpaid-transactions](unpaid-transactions.md) | A pool takes only as many of a sender's transactions as its balance covers |
 | [state-limit](state-limit.md) | A ledger's state has a limit and a price, which vital operations are spared |
 | [floods-by-design](floods-by-design.md) | The cheap floods that remain, and why each does |
+| [single-calls](single-calls.md) | One call for each transaction |
 
 ### Stake and penalties
 
@@ -167,6 +168,7 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 | [confining-a-node](confining-a-node.md) | Landlock and a filter of system calls keep a builder's code from the keys |
 | [decrees-in-arrears](decrees-in-arrears.md) | Refused decrees are repeated beside new ones |
 | [keys-in-a-first-state](keys-in-a-first-state.md) | Only a successor starts with accounts' keys |
+| [modules-at-speed](modules-at-speed.md) | Modules at 10,000 transactions a second |
 
 ### Storage
 
@@ -182,6 +184,9 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 | [written-once](written-once.md) | A block is written once, at its vote, and pruning keeps certificates until the horizon |
 | [failed-flush](failed-flush.md) | Every start writes its open files again, since a failed flush leaves no sign |
 | [setting-files-aside](setting-files-aside.md) | A file with a bad sector is set aside, and what it still holds is copied out |
+| [large-states-at-a-high-rate](large-states-at-a-high-rate.md) | Large states at a high rate |
+| [memory-follows-the-load](memory-follows-the-load.md) | Memory follows the load and the machine |
+| [restarting-a-busy-ledger](restarting-a-busy-ledger.md) | Recent ids, and restarting a busy ledger |
 
 ### Operating and upgrading
 
@@ -210,6 +215,9 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 | [running-blocks](running-blocks.md) | A block's entries are fetched ahead, from huge pages |
 | [running-without-reflection](running-without-reflection.md) | Values are encoded from a list of offsets, with no generated code |
 | [entry-cost](entry-cost.md) | Compact receipts and fewer, larger requests make a transaction cheaper for its entry node |
+| [a-flat-pool](a-flat-pool.md) | From the API to the pool, and from a block to its receipts |
+| [a-worker-that-only-runs](a-worker-that-only-runs.md) | A worker that only runs |
+| [passkeys-and-rehearsals](passkeys-and-rehearsals.md) | What held passkeys and native programs back |
 
 ### Measurements
 
@@ -228,6 +236,8 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of release 0.3.0 cost |
 | [cost-of-the-fixes-in-050](cost-of-the-fixes-in-050.md) | What the fixes of 0.5.0 cost, calm and through a freeze |
 | [last-checks-of-050](last-checks-of-050.md) | What independent testers found in the last fixes of 0.5.0, and which were undone |
+| [a-cheap-load](a-cheap-load.md) | A load that costs a quarter as much, and an audit that keeps up |
+| [the-table-from-one-run](the-table-from-one-run.md) | Where the time goes, from one run's files |
 
 ### Testing and reviews
 
@@ -258,3 +268,4 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 | [review-of-the-judges-excuses](review-of-the-judges-excuses.md) | What the outside judge excuses, and why |
 | [pages-that-disagreed](pages-that-disagreed.md) | How each disagreement in the manual was settled |
 | [an-honest-simulator](an-honest-simulator.md) | Rented machines in the simulator, and a table of hard cases |
+| [mending-the-recorder](mending-the-recorder.md) | The outside checker, mended and kept |
