@@ -16,7 +16,7 @@ A miss of the cache costs 100 to 200 ns here, and about 20 when 64 overlap. So t
 | --- | --- | --- | --- |
 | Parse | Copy 140 bytes, fill 300, and hash three blocks | 0.2 | 0.6 to 0.8 |
 | Judge on the state | One path of the trie, and the operation's check | 0.4 | 1.0 |
-| Signature | 11,000 vector operations on two ports, with 42% of the keys distinct | 2.2 | 2.8 to 3.6 |
+| Signature | 11,000 vector operations on two ports, with 42% of the keys distinct | 2.2 | 3.4 in a block, 4.5 at the door |
 | Pool: add, take and sweep | Two overlapped lookups each way | 0.15 | 1.5 to 2.1, with the encoding of forwards |
 | The accepted file | Copy 180 bytes to the page cache, twice | 0.1 | 0.4 |
 | Await and prove | One lookup each way, and 100 bytes out | 0.1 | 1.3 |
@@ -32,11 +32,24 @@ its bytes, its parsed form, an entry in each of two pools, and a watch.
 | Calls screen in parallel, on half of the threads. Pools follow the largest block | One entry node holds 100,000 a second at a p99 of 1.29 s. Not timed apart from the next two rows |
 | The pool's table is flat, looks 64 ids up together, and is filled afresh at each block. An entry points to its owner's share | A sweep takes 0.2 to 0.3 µs an entry |
 | A leader checks up to four full batches at once, and hands them on in order | Not timed alone. One core checks about 160,000 a second |
-| The file follows a list of the pool's changes, and has no index | 0.4 to 0.5 µs. The old one took 1.3 in a profile that held only about a third of a load, so at least that |
+| The file follows a list of the pool's changes, and has no index | See the next table |
 | The hub has one index, and ids that a call has pooled cost it no budget | A stream awaits a million, where all callers together awaited 390,000 |
 | That index is the pool's kind of table | 1.56 µs became 1.35, which is less than the 0.5 that we expected |
 | Batches of up to 4,096 signatures, and a core for each 2,048 | A validator's 4.5 to 4.9 µs became 3.4 to 3.6, together with larger parts. The table below has this alone |
 | A skipped block's transactions past the first 4,096 are sifted beside the engine | By arithmetic, 0.2 s off the hold at 150,000, on every validator, just as a new round begins |
+
+One validator took and led 40,000 a second, on three cores that it shared with the load and with other work. The two builds ran in turn. The later also has
+more room for garbage, and a quicker worker, so only these rows are this page's.
+
+| µs a transaction, three runs | 0.5.0 | Now |
+| --- | --- | --- |
+| Pool and forwarding | 4.6, 2.7, 4.1 | 2.0, 1.8, 1.6 |
+| Awaiting and receipts | 2.3, 1.6, 2.6 | 1.2, 0.7, 0.8 |
+| The accepted file | 1.1, 1.3, 1.9 | 1.5, 0.4, 0.5 |
+| Screening and signatures | 10.2, 8.4, 10.3 | 7.8, 7.7, 8.6 |
+| Under the hold on the engine | 5.9, 3.6, 5.8 | 2.8, 2.5, 2.2 |
+
+The second run of 0.5.0 saved only 30,000 a second, and the first of the later build 34,000, which makes their figures too low.
 
 | Signatures in a batch | 128 | 512 | 1,024 | 2,048 | 4,096 | 8,192 | 16,384 |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -153,11 +153,6 @@ func (p *Pool) FreshBefore(at time.Duration) (bytes int) {
 	return bytes
 }
 
-// PartOf returns an owner's fraction of the ready transactions.
-func (p *Pool) PartOf(owner Owner) float64 {
-	return float64(p.ready.byOwner[owner].held()) / float64(max(p.ready.used, 1))
-}
-
 // Allow sets what the pool takes from now on, within its capacity.
 func (p *Pool) Allow(limits Limits) {
 	p.mutex.Lock()
