@@ -56,6 +56,19 @@ The second run of 0.5.0 saved only 30,000 a second, and the first of the later b
 | µs each, AVX-512, the worse of two runs | 5.2 | 4.0 | 3.2 | 2.9 | 2.7 | 2.6 | 2.6 |
 | AVX2 | 8.5 | 6.1 | 4.9 | 4.5 | 4.3 | 4.1 | 4.1 |
 
+## Through one entry node
+
+Three validators had eight cores each of a quiet AMD EPYC. Each rate was reached in 2 s and measured for 4. The later build, `4c1b22d1`, has every other change of its day too.
+
+| Three runs, in turn | Offered | Saved, thousands a second | p99, s |
+| --- | --- | --- | --- |
+| 0.5.0 | 100,000 | 68, 48, 51 | Endless |
+| Now | 100,000 | 64, 100, 103 | 5.6, 1.2, 1.8 |
+| 0.5.0 | 150,000 | 49, 50, 51 | Endless |
+| Now | 150,000 | 154, 136, 137 | 3.9, 2.1, 3.0 |
+
+The first run followed an overload of single calls. The goal of 150,000 within 1.5 s is missed, with five of the entry node's cores idle. What bounded those blocks was not traced.
+
 ## Sharing a batch among callers
 
 A signature alone costs 47 µs. So calls that come together share a batch, a hold on the engine and a write. A lone caller never waits. A group lingers

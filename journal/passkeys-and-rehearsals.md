@@ -16,6 +16,9 @@ That limit is for the one worker, and signatures are checked on all cores.
 
 A passkey's payment costs a validator 120 to 135 µs, nearly all in Go's verifier. So the limit is now the cores: validators of three held 12,000 a second, and not 16,000.
 
+Three validators with eight cores each of an AMD EPYC were sent 20,000 a second for 7 s, with no ramp. In three runs all were saved, with a p99 of 2.7 to 3.1 s. Release 0.5.0 left 5 to 8% unsaved, with a p50 of 5 s.
+So the rate holds, and the goal of a p99 of 1.5 s has not been shown.
+
 ## Rehearsals
 
 A builder's native program tries each new transaction in a child, which asks the node for each entry over a pipe. That took 220 µs, of which the rehearsal itself is 13, and its signature was checked alone for 47 more.

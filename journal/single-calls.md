@@ -42,4 +42,16 @@ In an overload, 1,500 calls that had ended in an error were looked up afterwards
 Tickets that pass the queues showed no gain beyond the noise. Signatures are 8 µs of it. About half is `net/http` itself, in goroutines that hand frames to each other across cores, and its scheduler
 looks at each of a connection's 256 streams for every frame. We had guessed that memory was the whole problem. It was also threads: a node's followed only its blocks' work, so it had two, and saved 5,700 a second.
 
+## At the goal's size
+
+Three validators had eight cores each of a quiet AMD EPYC, and the load eight more. It rose to 20,000 calls a second at one node in 5 s, and the last 6 s of 13 count. The builds ran in turn.
+
+| Three runs | Saved a second | p99, ms | The entry node's cores |
+| --- | --- | --- | --- |
+| 0.5.0 | 1,432; 1,001; 1,361 | Endless | 1.6 to 1.9 |
+| `4c1b22d1` | **11,631**; 19,984; 20,004 | **Endless**; 1,255; 1,166 | 6.1; 4.0; 4.1 |
+
+So the goal holds in two runs of three, and for seconds, not a minute. The first run collapsed, and was not traced. Its host stole 0.2 cores, and both the node and the load used half as much again.
+A refused call still costs most of what an accepted one does, which may keep an overload going.
+
 HTTP/1 needs a connection for each waiting caller, and a node has 2,048. That has not changed.
