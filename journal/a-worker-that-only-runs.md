@@ -52,6 +52,9 @@ Two later changes were timed on three busy cores, twice each, as processor time 
 
 The last gain is not shown by these runs, and is kept for the hashes that it spares: three times in a block, in place of eight.
 
+A last run of the first and the final code in turn, with other work beside them at a low priority, gave the worker 4.98 and 3.63 µs with a backlog, and 7.94 and 4.10 streamed. Processor time was 5.1 and 5.7 µs with a backlog, and 8.0 and 5.6 streamed.
+The last part took 47 ms in both. So the gain needs cores that are really free, and a backlog costs no less in all.
+
 Jobs of under 512 transactions, and tries with under 2,048 changes, stay on the worker. So 2,000 tx/s in parts wake no further thread. The other goroutines only compute, and the worker waits for them before it writes, so the simulator stays deterministic.
 
 ## The limits of a block

@@ -34,6 +34,14 @@ Each is one run, and the last two had other work beside them at a low priority. 
 
 Loading whole pages while memory is ample was not built. By arithmetic the first block would plant all ten million entries, and stall for 5 s.
 
+## A real node falls short
+
+A lone validator on eight cores, with its pages on a disk that other work shared, was offered 40,000 to 100,000 tx/s drawn evenly from ten million accounts. **It saved 19,000 to 23,000, and once 10,600,** on 1.5 cores, and refused the rest. It peaked at 2.8 GiB.
+Its blocks are sized by the time that the last ones took, and a profile gave them about 40 µs of processor time a transaction, a quarter of it in system calls. How much was waiting for the disk was not measured.
+
+A second run had its data folder in memory, and a later sizing of blocks. It held 30,000 tx/s with a p99 of 1.13 s, and 50,000 with 1.72 s. Offered more, it saved 42,000 to 47,000 on 2.7 cores, in 3.8 GiB.
+Both runs began with a cold cache, lasted a minute, and were not audited. **So the goal of 100,000 is not reached.** Five of the eight cores were idle, and the worker's serial share is about 5 µs, so look first at how many threads the node had, and at how long the worker waits for the last of them.
+
 At 2,000 tx/s offered for 100 s, drawn evenly from ten million accounts, a node peaked at 348 MiB. Its cores were starved by other work, and it saved 1,773 a second.
 
 ## What is left
