@@ -106,6 +106,8 @@ const (
 	// blocksMissed is how many blocks in a row may take nothing from a node of a full ledger. No node can foresee a cut
 	// or a leader's failure, and a full ledger has no room to make up for one.
 	blocksMissed = 12
+	// A queue of over longQueue blocks does not count against a sender who holds fewBytes, which is several payments.
+	longQueue, fewBytes = 4, 2 << 10
 	// longestMiss leaves most of a client's usual minute, however slow blocks are.
 	longestMiss = 20 * time.Second
 )
@@ -115,8 +117,12 @@ func (in *Pools) Allow(last flow.Outcome) {
 	allowance := in.Window.OnFinal(last)
 	period, now := in.Window.Span(), in.Uptime()
 	limits := mempool.Limits{Bytes: allowance.Held, Backlog: allowance.Backlog, From: in.head.Time, Rate: float64(allowance.Sure) / period.Seconds()}
-	if allowance.IsShortOfWork || in.Clients.ReadyBytes() > allowance.Held {
+	switch {
+	case allowance.IsShortOfWork:
+		// A small transaction may then take much of a block.
 		limits.Modest = allowance.Sure
+	case in.Clients.ReadyBytes() > min(allowance.Held, longQueue*allowance.Sure):
+		limits.Modest, limits.Few = max(allowance.Sure, fewBytes), fewBytes
 	}
 	missed := min(blocksMissed*period, longestMiss)
 	if allowance.IsFull || last.Left > allowance.Share || in.Rider.SeesCut(now) {

@@ -17,6 +17,8 @@ type Limits struct {
 	// Modest is set when those may have fallen far below what the pool holds. Against an owner who has less than Modest,
 	// only about as much of each other owner's queue counts as it has itself, since owners take turns. So a burst shuts nobody else out.
 	Modest int
+	// Few is the weight that such an owner may hold even while what has been accepted needs most of the blocks. With 0, it gets one in at a time.
+	Few int
 	// Blocks are expected to take at least Rate bytes a second, starting at From. A Rate of 0 sets no limit.
 	From chain.Time
 	Rate float64
@@ -66,10 +68,10 @@ func (p *Pool) countSurplus() {
 		}
 		held[e.Owner] += weight(e.Tx)
 	}
-	// What has been accepted needs over a quarter of the blocks, so a later sender gets only one in at a time. Half would be
+	// What has been accepted needs over a quarter of the blocks, so a later sender gets only a few in at a time. Half would be
 	// too little slack, since new transactions often reach a leader before those that the last block left out.
 	if isTight {
-		clear(p.surplus[1:])
+		clear(p.surplus[min(depthOf(p.limits.Few)+1, len(p.surplus)):])
 	}
 }
 

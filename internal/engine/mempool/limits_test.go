@@ -85,3 +85,11 @@ func TestLaterSendersLeaveAnAcceptedBurstWhatItNeeds(t *testing.T) {
 	require.Subset(t, ordered[:10], b.readyOnes()[:5])
 	require.NotEqual(t, Owner{0}, ordered[1].Owner)
 }
+
+func TestASenderGetsAFewInBesideABurstThatNeedsMostOfTheBlocks(t *testing.T) {
+	b := newBench(0)
+	b.flood(0, nil)
+	size := len(b.entry(0, nil).Raw)
+	b.Allow(Limits{Bytes: 120 * size, Modest: 10 * minWeight, Few: 3 * minWeight, From: now, Rate: float64(10 * size)})
+	require.Equal(t, 4, b.flood(1, nil))
+}
