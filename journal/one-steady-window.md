@@ -21,6 +21,7 @@ With no credit and the right window simply given, a prototype took one ledger's 
 | **Unused room is offered once more,** and so is a lost turn's | One ledger of 13 can take a double block for 8% of the machine. That drains a queue, and an overload gets no such block | `TestRoomThatBlocksLeftOrLostIsOfferedOnceMore` |
 | **One block's limit.** It is what the whole machine does in a period, and what the slower job does in 0.8 of one by the wall clock. It falls to a half as the usual block takes from a quarter to three quarters of the period | A ledger that has a machine to itself cannot use it while it waits for its leader and its votes | `TestFullMachinesShedLoadAndKeepTheirPace` |
 | **A floor,** by the wall clock | Where other programs leave nothing idle, the grant would shrink by 12% a block for ever | `TestOtherWorkThatLeavesNothingIdleDoesNotStarveALedger` |
+| **A ledger with several cores** may always fill half of them with its jobs | [Below](#real-processes). It is the offer of release 0.5.0, as a floor | `TestRefusalsDoNotShrinkTheBlocksOfALedgerWithSeveralCores` |
 | **The quota.** An entry node sends its part of recent blocks, scaled up to the window, or an equal part. It sends a quarter more if a full block took all that it had sent | Every node can work that out from final blocks, and the quotas add up to about one block | `TestFastPathAfterAFullBlockABacklogBuriesNoLeader` |
 | **Slack.** A queue goes whole if it is within half a quota of fitting. In a period's last quarter it may be two transactions longer still | By then a flood has shown itself, and a chance excess has not | `TestALoadJustUnderCapacityKeepsWaits` |
 | **Growth needs proof.** A node sends at most 256 KiB, or four times a recent block. A leader may exceed that once a probe has timed its first parts | A link may have slowed since it was last full | `TestALeaderOutgrowsRecentBlocksOnlyAfterAFreshTrial` |
@@ -30,6 +31,38 @@ A leader no longer holds its block to its own share of the cores. The largest va
 A small block spares them nothing, since they run the next leader's larger one.
 
 Gone are the bank, the purse, two messages, the back-off of those who were denied, the reward against hoarders, the brake, and the doubling of a share under one core.
+
+## Results
+
+**The goals are not met.** Waits are shorter at 70% of the capacity and an overload saves more, but 85%, a freeze under load and thin links still queue for long. One ledger on real processes got worse.
+
+These are `harbor-lab sim table --seed 1`, with 13 ledgers among 15 validators on one core, and the worse of two seeds. The table was not played to its end among 150.
+
+| Load | Before: the worst ledger's p99, s | Saved, of the capacity | After: p99 | Saved | After, filling 94% of the cores (one seed): p99 |
+| --- | --- | --- | --- | --- | --- |
+| 25% | 1.32 | 25% | 1.34 | 25% | |
+| 70% | 4.4 | 70% | 2.3 | 71% | 1.46 |
+| 85% | 18 | 80% | 13 | 86% | 10 |
+| 300%, for what was accepted | 16 | 81%, at 1.01 blocks a second | 14 | 88%, at 0.99 | 18, at 0.96 blocks |
+| 75%, and 30% of the power freezes | 19 | 70% | 10 | 76% | |
+
+### Real processes
+
+Four validators had two cores each of a quiet AMD EPYC, on loopback, with 20,000 accounts. Each load began at once on a quiet ledger and lasted 9 s, and clients sent again what was refused. Old and new ran in turn. Two runs of each ended, and one of each ran out of time.
+The new code filled 94% of the cores, and did not yet have the floor for several cores. What was saved includes 3 s more, except at the highest load, and the last load's queue.
+
+| Ledgers | Offered | Before: saved a second, thousands | Blocks a second | After: saved | Blocks a second |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 104,000 | 104; 104, with a p99 under 1.8 s | 1; 1 | 104; 101, **with a p99 of 9 s or more** | 1; 1 |
+| 1 | 156,000 | 154; 156 | 1; 1 | **137; 122** | 1; 1 |
+| 1 | 468,000 | 172; 147 | 1; 1 | **140; 139** | 1; 1 |
+| 13 | 104,000 | 81; 78 | 1; 1 | 103; 100 | **0.67; 0.89** |
+| 13 | 156,000 | 85; 87 | 1; 1 | 120; 105 | **0.56; 0.56** |
+| 13 | 468,000 | 58; 71 | 0.89; 0.89 | 90; 66 | **0.67; 0.56** |
+
+- **94% is too much for real cores.** Thirteen ledgers saved up to 40% more, but filled both cores and lost their pace. So the share stays at 88%, though the simulator prefers 94%. It has not been timed on a quiet machine.
+- **One ledger lost up to a fifth.** By reasoning, there are two causes. Its first two blocks are small, since growth needs proof, which leaves a queue. Refusals then raise the price, so the queue does not drain.
+  The floor for several cores answers the second, and **has not been timed.** The first is open. An entry node could send more at once after a fresh trial of its link, as a leader does.
 
 ## What was tried
 
@@ -51,8 +84,23 @@ These are 12 seeds of 15 simulated validators on 0.12 core. A simulated transact
 - **Lending each ledger all the idle cores** was not built either. With *k* busy ledgers, or validators on one host, the loop's gain is *k*.
 - **A door that counted on a lucky share let accepted payments expire** at a cut: 3 in 16 seeds. It now counts on a third of what it has beyond an equal part, and none expired.
 
+### Links that fall to a third of the load
+
+The ledger still stops, for as long as the fault lasts. Each lost round sends another leader every node's quota, and those fill its downlink. These are three seeds of a fault of 24 s, and none was kept.
+
+| Forwards and blocks shrink | Blocks a second | Longest gap, s |
+| --- | --- | --- |
+| Never | 0 | 25 |
+| After each lost round whose block had been opened | 0 to 0.08 | 25 |
+| To a quarter after each lost round | 0.38 to 0.46 | 5.0 |
+| To an eighth, from the second lost round | 0.29 to 0.46 | 7.6 |
+| To a quarter, only while peers' answers are late | 0 to 0.08 | 25 |
+
+So backing off works, but only if it is at once, and a dead leader would then shrink the very block that must drain its queue. It needs a quick sign that a link is full, such as an acknowledgement of each forward.
+
 ## Wrong guesses
 
+- **That whatever is not idle is taken.** Beside work of a low priority, a ledger saved 50,000 tx/s of 100,000 with half of its cores. Such work now counts as idle time.
 - **That the window held one ledger at 70% of its capacity.** With a window a third above the load, it still saved 69%. Its blocks were final 0.87 s after they were due, and the cores idled during the votes and the leader's sending.
   Only work on the next block during the votes on this one can use that time.
 - **That a narrower door before the first trial of the uplink would cure [the early flood](bugs/early-flood-expires.md).** It did not, and it refused ordinary batches in a node's first seconds.

@@ -27,6 +27,9 @@ Two more cures were tried in that simulation, and neither was kept.
 With the first, rounds failed even with blocks of 170 KB. With the second, heights still took up to nine rounds, and two tests of fast paths failed since sound ledgers refused more.
 So a block's size is not the only cause. We suspect that each new round's leader is sent its share again while the earlier ones still fill the links, but did not trace that. Left to try: forward less after each failed round.
 
+Since [the steady window](../one-steady-window.md), a node sends at most 256 KiB or four times a recent block, until a fresh trial shows more. The tester's script was right in its one run.
+In the simulator some of the burst still expired in two searches of twelve seeds, and in a third none did.
+
 **Cost.** The first block of a burst on a quiet ledger is smaller. With a minute to live, one node of four takes about 13,000 payments at once, and one of 150 about 370. Each block that saves them opens the door further, and clients send the rest again.
 
 **Test.** `TestADoorCountsOnLittleMoreThanBlocksHaveLatelyCarried`. `TestAQuietLedgerWhoseLinksHaveSlowedSavesWhatItAcceptsOfABurst` is expected to fail.

@@ -110,3 +110,13 @@ func TestValidatorsOnOneHostDoNotEachCountOnItsIdleCores(t *testing.T) {
 	_, all = Machine{Cores: 12, Limit: 0.5, Ledgers: 1}.Grant(0.1)
 	require.InDelta(t, 0.5, all, 1e-9)
 }
+
+func TestRefusalsDoNotShrinkTheBlocksOfALedgerWithSeveralCores(t *testing.T) {
+	r := newRig(t)
+	r.machine.Cores = 2
+	for range 30 {
+		r.spent += time.Second
+		r.fill(1, 20*mega)
+	}
+	require.InEpsilon(t, 20*mega*mostWorking, r.Offered(), 0.01)
+}

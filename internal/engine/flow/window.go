@@ -123,6 +123,8 @@ func (w *Window) offer(bytes int, span time.Duration) Rate {
 	share, all := machine.Grant(used)
 	// Other programs, or this node's readers, may leave nothing idle. Blocks still get some time then, and their jobs show how much.
 	least := w.perCore.current * leastShare * (1 + 2*machine.Foreign/machine.Cores) * min(machine.Cores*share/all, 1)
+	// A large ledger's price falls as its blocks grow, and rises with each refusal. So by the price alone a queue would never drain.
+	least = max(least, w.perCore.current*min(share/2, 2*(share-1)))
 	w.granted, w.steady = share, max(perCore*share*busyShare-fixedBytes/period.Seconds(), least)
 	// While a block waits for its leader and its votes, a ledger cannot use a machine that it has to itself.
 	unhindered := min(max(1.25-w.Pace.Usual().Seconds()/period.Seconds(), 0.5), 1)

@@ -159,7 +159,7 @@ func TestAQuietLedgerWhoseLinksHaveSlowedSavesWhatItAcceptsOfABurst(t *testing.T
 		})
 	}
 	lapsed := 0
-	for x.Seed = 1; x.Seed <= 12 && lapsed == 0; x.Seed++ {
+	for x.Seed = 1; x.Seed <= rareSeeds && lapsed == 0; x.Seed++ {
 		taken = nil
 		x.sit(t, x.Schedule)
 		require.NotEmpty(t, taken)
