@@ -38,7 +38,7 @@ var bugs = []bug{
 	{"signer ignores its lock", "internal/signer/rules.go", "c.Lock != nil && c.Lock.Block != s.Block", "false"},
 	{"signer believes any set", "internal/signer/trust.go", "if !isBelieved && !c.signer.isLiable(", "if false && !c.signer.isLiable("},
 	{"vote's block not flushed", "internal/storage/disk/journal.go", "\t\terr = j.file.Sync()\n", ""},
-	{"cache trusted after a failed flush", "internal/storage/disk/disk.go", "io.NewOffsetWriter(file, 0)", "io.Discard"},
+	{"cache trusted after a failed flush", "internal/storage/disk/disk.go", "io.NewOffsetWriter(file, start)", "io.Discard"},
 	{"synced block not verified", "internal/engine/catchup/sync.go", "block.Header.Verify(head.Domain, head.NextSigners) != nil", "false"},
 	{"transactions not verified", "internal/engine/verify/verify.go", "if !v.allHold(slices.DeleteFunc(slices.Clone(part.Txs), v.isKnown)) {", "if false {"},
 	{"every part taken as certified", "internal/engine/roundblock/follow.go", "b.parent, certified)", "b.parent, certified || true)"},
@@ -62,7 +62,8 @@ var bugs = []bug{
 
 	// A transfer ends exactly once.
 	{"double delivery", "app/port.go", "{ port.Received++ }", "{ port.Received += min(1, t.Amount%8) }"},
-	{"refund after delivery", "app/port.go", "t.Refusal = FailureCode(err); err != nil {", "t.Refusal = FailureCode(ErrFailed); err != nil || t.Amount%8 == 0 {"},
+	{"refund after delivery", "app/port.go", "if err != nil {\n\t\tc.keepRefusedFreeze(&t)\n\t\tt.Refusal = FailureCode(err)",
+		"if err != nil || t.Amount%8 == 0 {\n\t\tt.Refusal = FailureCode(ErrFailed)"},
 	{"transfer lost at the provider", "internal/crosschain/transfer/hub.go", "\tdefault:\n\t\th.deposit(to, &t)", "\tcase t.Amount%8 > 0:\n\t\th.deposit(to, &t)"},
 
 	// No early release.
