@@ -110,7 +110,7 @@ func (e *Engine) assemble() {
 		Env: env, Slot: c.Genesis.Slot, Seat: e.seat, Tallies: e.tallies, Attendance: e.attendance, Rider: rider, Window: e.window,
 		Verifier: e.verifier, Past: roundblock.NewPast(e.blocks), Blocks: e.blocks, Review: new(spread.Review),
 	}
-	e.ahead = &ahead.Blocks{Env: env, New: e.rounds.NewBlock}
+	e.ahead = &ahead.Blocks{Env: env, New: e.rounds.NewBlock, Offers: e.intake.Offers}
 	e.rounds.Ahead = e.ahead
 	e.link = &thinlink.Link{IsArriving: e.config.Network.IsArriving, Env: env, Rider: rider, IsFollower: e.seat.IsFollower()}
 	e.resolver = &resolve.Resolver{

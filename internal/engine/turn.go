@@ -73,6 +73,7 @@ func (e *Engine) tend(h *height.Height, alarm *pace.Alarm) {
 	e.deliveries.ReportConflicts(h)
 	e.pipeline.Advance(h.LiveRun())
 	e.voteEarly(h)
+	e.ahead.CheckInherited(h, e.window.CheckedBytes(0))
 	e.resolver.Server.Advance(alarm)
 	e.recovery.CallRoll(h, alarm)
 	e.prover.Advance(h, alarm)

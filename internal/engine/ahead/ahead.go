@@ -4,16 +4,20 @@
 // make one in 310 ms. So it sends the parts and the outline of up to wire.MostAhead further heights. Those name no parent and
 // are no votes: a validator holds them until it gets there, and then runs them on whatever block is final.
 //
+// Without quick blocks, only the next leader of a busy ledger deals ahead (heir.go).
+//
 // Package voter may prepare the first of them early. Parts that turn out not to fit cost their leader the round.
 package ahead
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
 	"harbor/chain"
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/lead"
+	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/part"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/roundblock"
@@ -25,6 +29,8 @@ type Blocks struct {
 	*part.Env
 	// New starts the block of a position, with the validators of h.
 	New func(h *height.Height, at chain.Position, leader int) *roundblock.Block
+	// Offers are the transactions that this validator holds for its own blocks.
+	Offers *mempool.Pool
 
 	// lead is this validator's progress through a turn, or nil. own has what it has dealt, by height.
 	lead *lead.Leader
@@ -34,6 +40,9 @@ type Blocks struct {
 	helped map[place]*roundblock.Block
 	// children are candidates for an early vote.
 	children map[place]*roundblock.Block
+	// inherited is what another heir has dealt for the next height. copies are the offers that this one must leave out.
+	inherited *roundblock.Block
+	copies    map[chain.TxID]bool
 	// reach is the highest height that a leader may have dealt ahead, as far as this node has seen the term.
 	reach uint64
 }
@@ -49,8 +58,8 @@ func (b *Blocks) Enter(h *height.Height, now time.Duration) (*roundblock.Block, 
 		b.reach = h.Number + wire.MostAhead
 	}
 	at, leads := h.Position(), h.Leader() == h.Self
-	block := b.adopt(h)
-	if own := b.own[h.Number]; leads && at.Round == 0 && own != nil && restsOn(own, h) {
+	block := cmp.Or(b.takeInherited(h, now), b.adopt(h))
+	if own := b.own[h.Number]; leads && at.Round == 0 && own != nil && !own.IsInherited() && restsOn(own, h) {
 		block = own
 		delete(b.own, h.Number)
 	}
@@ -88,6 +97,9 @@ type Target struct {
 	// Place counts its leader's earlier blocks in its turn, which may be the one after that of the node's height.
 	Place      uint64
 	IsNextTurn bool
+	// IsInherited means that its leader is the heir. Copies are then the offers that the undecided parent holds.
+	IsInherited bool
+	Copies      map[chain.TxID]bool
 }
 
 // Next returns the block above h that this validator may fill, if there is one.
@@ -124,7 +136,7 @@ func (b *Blocks) MayBeStale(h *height.Height) bool { return h.Round.Round == 0 &
 
 // Shows returns the height that an honest peer has surely reached if it sends a message of some position.
 func (b *Blocks) Shows(h *height.Height, m *wire.Message, at chain.Position) uint64 {
-	if m.EarlyVote != nil {
+	if word := m.Word(); m.EarlyVote != nil || word != nil && word.IsAhead {
 		return max(at.Height, 1) - 1
 	}
 	if at.Height <= h.Number || at.Round > 0 || m.Shard == nil && m.Part == nil && (m.Proposal == nil || !m.Proposal.IsOutline()) {
@@ -141,6 +153,9 @@ func (b *Blocks) Shows(h *height.Height, m *wire.Message, at chain.Position) uin
 // OnEarly looks at a message that will be held for a later height. It passes on a shard that cannot wait for that, and
 // notes where the turn ends.
 func (b *Blocks) OnEarly(h *height.Height, p *peerset.Peer, m *wire.Message, at chain.Position) {
+	if isInherited(h, m) {
+		b.gatherInherited(h, p, m)
+	}
 	if h.Parent.Gap() == 0 || at.Round > 0 || p.Seat < 0 {
 		return
 	}

@@ -61,7 +61,7 @@ func (f *Follower) OnPart(h *height.Height, p *peerset.Peer, word *wire.BlockPar
 	}
 	block, leader := h.Round.Block, h.Leader()
 	onward, err := block.OnPart(word, shard, p, f.Uptime())
-	if errors.Is(err, spread.ErrUnsigned) && f.Ahead.MayBeStale(h) {
+	if errors.Is(err, spread.ErrUnsigned) && (word.IsAhead || f.Ahead.MayBeStale(h)) {
 		f.Charge(p, peerset.CostOfAnswer)
 		return nil
 	}

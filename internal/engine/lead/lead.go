@@ -20,8 +20,9 @@ import (
 
 const (
 	// A part of fullPart is cheap to spread and to check, for each of its transactions. A large block's
-	// parts grow to largestPart, since each costs every validator a wait for a core.
+	// parts grow to largePart, since each costs every validator a wait for a core. Only in the middle of a very large one do they grow further.
 	fullPart    = 192 << 10
+	largePart   = 512 << 10
 	largestPart = 1536 << 10
 	// A smaller part than this goes only if the block cannot do without it.
 	smallestPart = 48 << 10
@@ -141,6 +142,8 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 	}
 	l.queue.Fill(pool)
 	l.accrue(m, alarm.Now)
+	tapered := l.tapered(m.Due - alarm.Now)
+	l.part = min(l.part, max(tapered, largePart))
 	nearsEnd := alarm.Reached(m.Due - closingLead)
 	fresh, backlog := l.split(l.usable(nearsEnd))
 	waiting := fresh + backlog
@@ -156,7 +159,7 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 	case isDue || cut.Opens && !nearsEnd:
 	case l.parts >= mostEarlyParts:
 		return cut, false
-	case waiting >= l.enoughForAPart() || closes && waiting >= closingPart:
+	case waiting >= min(l.enoughForAPart(), max(tapered, fullPart)) || closes && waiting >= closingPart:
 	case !alarm.Reached(l.sentAt + l.pace.Beat()):
 		if l.queue.Bytes() > waiting && alarm.Now < m.Due {
 			alarm.Set(alarm.Now + l.pace.Period()/16)
@@ -183,6 +186,11 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 		cut.Haste = spread.Late
 	}
 	return cut, true
+}
+
+// tapered is a size of part that is small at both ends of a block, since nobody can check or run any of a part before it is whole.
+func (l *Leader) tapered(left time.Duration) int {
+	return int(time.Duration(l.bytes) * left / l.pace.Period() / 4)
 }
 
 // graceForChecks is how long a block that is due waits for what came in time and is being checked. Whatever

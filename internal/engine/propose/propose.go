@@ -187,7 +187,7 @@ func (p *Proposer) dealCut(h *height.Height, t ahead.Target, cut lead.Cut, isQui
 		stamp = p.AgreedTime()
 	}
 	// Every validator would check what has expired by the block's time, only to leave it out.
-	next.Txs = slices.DeleteFunc(mempool.TxsOf(cut.Entries), func(tx *chain.Tx) bool { return tx.Guard.Expiry < stamp })
+	next.Txs = slices.DeleteFunc(mempool.TxsOf(cut.Entries), func(tx *chain.Tx) bool { return tx.Guard.Expiry < stamp || t.Copies[tx.ID] })
 	hasContents := cut.Opens || len(next.Txs) > 0
 	if hasContents && !cut.Ends {
 		p.greet(h, t)

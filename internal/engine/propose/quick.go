@@ -40,6 +40,9 @@ func (p *Proposer) target(h *height.Height, now time.Duration) (_ ahead.Target, 
 		}
 		return t, p.Builds(h)
 	}
+	if t, found := p.Ahead.Inherited(h, now); found {
+		return t, p.Seat.TakesPart(h) && !p.makesOnlyEmptyBlocks(h)
+	}
 	// A ledger whose blocks are slow has no use for a queue of them.
 	if p.Pace.Gap() == 0 || p.Pace.Cycle() > p.Pace.Period()/3 || h.Signed(chain.KindSkip) || h.IsHistory() ||
 		h.FullCommit == nil || !p.Seat.IsSeated(h) || p.IsHalted(h.Parent) {
@@ -50,6 +53,11 @@ func (p *Proposer) target(h *height.Height, now time.Duration) (_ ahead.Target, 
 
 // plan returns what the leader goes by, and when it may end the target as a quick block, or pace.Never.
 func (p *Proposer) plan(h *height.Height, t ahead.Target, now time.Duration) (m lead.Moment, quickAt time.Duration) {
+	if t.IsInherited {
+		m = p.moment(h, t, h.OnGrid+p.Pace.Period())
+		m.OpenFrom = m.Due
+		return m, pace.Never
+	}
 	due := h.RoundStart()
 	if p.Pace.Gap() == 0 || h.Round.Round > 0 {
 		return p.moment(h, t, due), pace.Never

@@ -174,6 +174,17 @@ func (b *Block) TakeOutline(outline *wire.Proposal, arrived chain.Time, now time
 // IsAhead reports whether the block was begun before its parent was final.
 func (b *Block) IsAhead() bool { return b.stream.Position().Height > b.parent.Head.Height+1 }
 
+// IsInherited is IsAhead for a ledger without quick blocks.
+func (b *Block) IsInherited() bool { return b.IsAhead() && b.parent.Head.Gap() == 0 }
+
+// Rebase gives such a block its parent, which has become final at an uptime.
+func (b *Block) Rebase(parent verify.Parent, now time.Duration) {
+	b.parent = parent
+	if b.stream.HeardAt != 0 {
+		b.stream.HeardAt = now
+	}
+}
+
 // HasTxs reports whether this leader has dealt any.
 func (b *Block) HasTxs() bool { return b.hasTxs }
 
@@ -201,7 +212,7 @@ func (b *Block) Deal(part *verify.Part, helpers peerset.Helpers, haste spread.Ha
 	b.put(b.stream.Len(), part)
 	b.hasTxs = b.hasTxs || len(part.Txs) > 0
 	b.Stamp(&b.Trace.FirstPart)
-	b.stream.Deal(spread.Hand{Encode: encode, TxBytes: bytesOf(part), Helpers: helpers, Haste: haste}, send)
+	b.stream.Deal(spread.Hand{Encode: encode, TxBytes: bytesOf(part), Helpers: helpers, Haste: haste, IsAhead: b.IsInherited()}, send)
 }
 
 func (b *Block) put(number int, part *verify.Part) {

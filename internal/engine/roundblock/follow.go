@@ -1,6 +1,7 @@
 package roundblock
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -82,6 +83,7 @@ type decoded struct {
 func (b *Block) check(whole decoded, certified bool, mostBytes int) {
 	c := &b.config
 	recall := compact.Recall{History: c.Past.before(b.stream.Position().Height), Read: c.Past.savedBody}
+	parent, isInherited := b.parent, b.IsInherited()
 	var part *verify.Part
 	var err error
 	b.checking++
@@ -91,7 +93,12 @@ func (b *Block) check(whole decoded, certified bool, mostBytes int) {
 				return
 			}
 		}
-		part, err = c.Verifier.Part(whole.contents, b.parent, certified)
+		// Its attendance would be checked against the wrong validators.
+		if isInherited && whole.contents.Opening != nil {
+			err = errors.New("the opening was dealt before the parent was final")
+			return
+		}
+		part, err = c.Verifier.Part(whole.contents, parent, certified)
 	}, func() {
 		c.Past.lengthen(recall.History)
 		b.checking--

@@ -2,13 +2,13 @@ package spread
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"fmt"
 
 	"github.com/klauspost/reedsolomon"
 
 	"harbor/chain"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/shorthash"
 )
 
 // A part is one part's bytes, on their way from or to shards.
@@ -57,7 +57,7 @@ func (p *part) assign(seats []int) {
 }
 
 func hashOf(shard []byte) [16]byte {
-	sum := sha256.Sum256(shard)
+	sum := shorthash.Sum(shard)
 	return [16]byte(sum[:])
 }
 

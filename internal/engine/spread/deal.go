@@ -57,7 +57,7 @@ func shapeOf(size, shardBytes, members int, helpers peerset.Helpers, haste Haste
 	if size == 0 || count < leastHelpers || members <= wholeMembers && size*members <= wholeTotalBytes || helpers.AllNearby && size <= min(shardBytes, largestShard) {
 		return shape{}
 	}
-	isBulk := size > manyShards*largestShard && haste < Last
+	isBulk := size > manyShards*largestShard && haste == Early
 	if isBulk {
 		shardBytes = min(shardBytes, (size+manyShards-1)/manyShards)
 	} else {
@@ -176,6 +176,8 @@ type Hand struct {
 	TxBytes int
 	Helpers peerset.Helpers
 	Haste   Haste
+	// IsAhead is as in a wire.BlockPart.
+	IsAhead bool
 }
 
 // cutAtOnce takes about as long to encode and cut as a job takes to start and end on a busy machine.
@@ -187,7 +189,7 @@ func (s *Stream) Deal(hand Hand, send func([]outbox.Letter)) {
 	if s.hasLostHelpers {
 		hand.Helpers = s.reachable(hand.Helpers)
 	}
-	word := &wire.BlockPart{Position: s.position, Number: uint8(len(s.parts))}
+	word := &wire.BlockPart{Position: s.position, Number: uint8(len(s.parts)), IsAhead: hand.IsAhead}
 	s.Expect(len(s.parts)+1, s.Uptime())
 	s.parts[word.Number].taken = true
 	shardBytes, members := s.shardBytes(), s.Peers.Members().Len()

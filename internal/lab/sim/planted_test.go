@@ -41,7 +41,7 @@ var bugs = []bug{
 	{"cache trusted after a failed flush", "internal/storage/disk/disk.go", "io.NewOffsetWriter(file, start)", "io.Discard"},
 	{"synced block not verified", "internal/engine/catchup/sync.go", "block.Header.Verify(head.Domain, head.NextSigners) != nil", "false"},
 	{"transactions not verified", "internal/engine/verify/verify.go", "if !v.allHold(slices.DeleteFunc(slices.Clone(part.Txs), v.isKnown)) {", "if false {"},
-	{"every part taken as certified", "internal/engine/roundblock/follow.go", "b.parent, certified)", "b.parent, certified || true)"},
+	{"every part taken as certified", "internal/engine/roundblock/follow.go", "parent, certified)", "parent, certified || true)"},
 	{"attendance not verified", "internal/engine/verify/verify.go", "attendance == nil || parent.Head.Height == 0", "true"},
 	{"rebuilt header not compared", "internal/engine/roundblock/block.go", "\tcase b.isOwn:\n",
 		"\tcase err == nil:\n\t\tb.state = Valid\n\t\treturn true, &chain.Block{Header: b.proposal.Header, Body: result.Block.Body}, nil\n\tcase b.isOwn:\n"},

@@ -164,7 +164,9 @@ type Proposal struct {
 type BlockPart struct {
 	chain.Position
 	Number uint8
-	Whole  []byte
+	// IsAhead means that a ledger without quick blocks has yet to decide the parent. Such a part cannot hold the opening.
+	IsAhead bool
+	Whole   []byte
 	// Any Needed of the shards rebuild the Size bytes.
 	Size   uint32
 	Needed uint8
@@ -184,6 +186,14 @@ type ShardName struct {
 func (p BlockPart) Unsigned() []byte {
 	p.Signature = chain.Signature{}
 	return codec.Encode(&p)
+}
+
+// Word returns the leader's word in a Part or a Shard, and otherwise nil.
+func (m *Message) Word() *BlockPart {
+	if m.Shard != nil {
+		return &m.Shard.Of
+	}
+	return m.Part
 }
 
 // A Shard is one piece of a part.

@@ -27,7 +27,7 @@ func samples() []*Message {
 	}
 	certified := &chain.CertifiedHeader{Header: header, Certificate: certificate}
 	part := BlockPart{
-		Position: position, Number: 18, Whole: []byte{19}, Size: 20, Needed: 21,
+		Position: position, Number: 18, IsAhead: true, Whole: []byte{19}, Size: 20, Needed: 21,
 		Shards: []ShardName{{Hash: [16]byte{22}, Helper: 23}}, Signature: chain.Signature{24},
 	}
 	wantBlock, wantChunk := WantBlock{Height: 25, Part: PartAll}, WantChunk{Height: 26, Piece: 27}
