@@ -15,6 +15,7 @@ var (
 	errGarbage   = errors.New("the peer sent garbage")
 	errOversized = errors.New("this node tried to send a message over the limit")
 	errOverflow  = errors.New("the peer takes messages more slowly than they are sent")
+	errHoards    = errors.New("too many bytes of unfinished messages are here, and this peer's is the oldest")
 	errCrowded   = errors.New("there is no room for another stranger")
 
 	errBlocked   = errors.New("the peer's key is blocked")
@@ -30,7 +31,7 @@ var (
 
 // notable are the causes that an operator should hear of. The rest, and every failure of the
 // network, are the daily life of a mesh.
-var notable = []error{errVersion, errNetwork, errLedger, errGarbage, errOversized, errOverflow, errCrowded, errAccept}
+var notable = []error{errVersion, errNetwork, errLedger, errGarbage, errOversized, errOverflow, errHoards, errCrowded, errAccept}
 
 const warningGap = time.Minute
 

@@ -21,7 +21,7 @@ import (
 // and threads of this one are the node's alone.
 const (
 	crowdSize     = 149
-	shardBytes    = 3000
+	smallShard    = 3000
 	crowdVariable = "HARBOR_BENCHMARK_CROWD"
 )
 
@@ -112,7 +112,7 @@ func memoryInUse() uint64 {
 }
 
 // measureNode sends rounds shards to every peer in each period, and gets as many back.
-func measureNode(b *testing.B, rounds int, period, spread time.Duration) {
+func measureNode(b *testing.B, rounds, shardBytes int, period, spread time.Duration) {
 	targets := startCrowd(b, spread)
 	memoryBefore := memoryInUse()
 	m, handler := joinCrowd(b, targets)
@@ -141,12 +141,21 @@ func measureNode(b *testing.B, rounds int, period, spread time.Duration) {
 	await(b, "all came back", func() bool { return handler.messages.Load() == int64(b.N*rounds*crowdSize) })
 }
 
-func BenchmarkIdleNode(b *testing.B) { measureNode(b, 0, time.Minute, 0) }
+func BenchmarkIdleNode(b *testing.B) { measureNode(b, 0, 0, time.Minute, 0) }
 
-func BenchmarkShardsArrivingTogether(b *testing.B) { measureNode(b, 1, time.Second, 0) }
+func BenchmarkShardsArrivingTogether(b *testing.B) { measureNode(b, 1, smallShard, time.Second, 0) }
 
 func BenchmarkShardsArrivingOver200ms(b *testing.B) {
-	measureNode(b, 1, time.Second, 200*time.Millisecond)
+	measureNode(b, 1, smallShard, time.Second, 200*time.Millisecond)
+}
+
+// A helper at 150,000 payments a second sends and receives about 18 MB a second.
+func BenchmarkBulkIn12KiBShards(b *testing.B) {
+	measureNode(b, 1, 12<<10, 100*time.Millisecond, 100*time.Millisecond)
+}
+
+func BenchmarkBulkIn48KiBShards(b *testing.B) {
+	measureNode(b, 1, 48<<10, 400*time.Millisecond, 400*time.Millisecond)
 }
 
 // BenchmarkRestart times a node from its start until it has all its links.

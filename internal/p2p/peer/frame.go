@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 
 	"harbor/chain"
@@ -45,15 +46,60 @@ type frame struct {
 	message []byte
 }
 
-// A frameReader puts messages together from their pieces. A message never states its size, so the
-// memory for it is at most a piece more than twice what has arrived.
+// A frameReader puts messages together from their pieces. A message never states its size, so the pieces wait in borrowed
+// pages, and the memory for them is at most a page more than what has arrived. Each message is then allocated once, to fit.
 type frameReader struct {
 	source     io.Reader
 	maxMessage int
 	header     [headerBytes + clockBytes]byte
-	partial    [laneCount][]byte
-	// held is the size of the unfinished messages, for other goroutines to read.
+	partial    [laneCount]unfinished
+	// held is the memory of the unfinished messages, for other goroutines to read.
 	held atomic.Int64
+}
+
+type page [maxPieceBytes]byte
+
+var pages = sync.Pool{New: func() any { return new(page) }}
+
+// An unfinished message fills its pages but for the last.
+type unfinished struct {
+	pages []*page
+	size  int
+}
+
+func (u *unfinished) read(source io.Reader, size int) error {
+	for size > 0 {
+		used := u.size % len(page{})
+		if used == 0 {
+			u.pages = append(u.pages, pages.Get().(*page))
+		}
+		count, err := io.ReadFull(source, u.pages[len(u.pages)-1][used:min(used+size, len(page{}))])
+		if err != nil {
+			return err
+		}
+		u.size, size = u.size+count, size-count
+	}
+	return nil
+}
+
+// finish reads the last piece, and returns the message.
+func (u *unfinished) finish(source io.Reader, size int) ([]byte, error) {
+	if u.size == 0 {
+		message := make([]byte, size)
+		_, err := io.ReadFull(source, message)
+		return message, err
+	}
+	// The piece comes first, or a peer that stalled within it would hold the memory twice.
+	if err := u.read(source, size); err != nil {
+		return nil, err
+	}
+	message := make([]byte, u.size)
+	for i, p := range u.pages {
+		copy(message[i*len(p):], p[:])
+		pages.Put(p)
+	}
+	*u = unfinished{}
+	return message, nil
 }
 
 func (r *frameReader) next() (frame, error) {
@@ -74,20 +120,15 @@ func (r *frameReader) next() (frame, error) {
 		return frame{}, fmt.Errorf("%w: a frame of kind %d and %d bytes", errGarbage, f.kind, size)
 	}
 	partial := &r.partial[f.kind&^continued]
-	before := len(*partial)
-	if before+size > r.maxMessage {
+	if partial.size+size > r.maxMessage {
 		return frame{}, fmt.Errorf("%w: a message of over %d bytes", errGarbage, r.maxMessage)
 	}
-	if *partial == nil || before+size > cap(*partial) {
-		*partial = append(make([]byte, 0, min(2*before+size, r.maxMessage)), *partial...)
-	}
-	*partial = (*partial)[:before+size]
-	if _, err := io.ReadFull(r.source, (*partial)[before:]); err != nil {
-		return frame{}, err
-	}
+	var err error
 	if isLast {
-		f.message, *partial = *partial, nil
+		f.message, err = partial.finish(r.source, size)
+	} else {
+		err = partial.read(r.source, size)
 	}
-	r.held.Store(int64(cap(r.partial[urgent]) + cap(r.partial[bulk])))
-	return f, nil
+	r.held.Store(int64((len(r.partial[urgent].pages) + len(r.partial[bulk].pages)) * len(page{})))
+	return f, err
 }

@@ -78,7 +78,7 @@ func FuzzFrames(f *testing.F) {
 		for {
 			f, err := reader.next()
 			require.LessOrEqual(t, len(f.message), maxMessage)
-			require.LessOrEqual(t, cap(reader.partial[urgent])+cap(reader.partial[bulk]), 2*len(wire)+maxPieceBytes)
+			require.LessOrEqual(t, int(reader.held.Load()), len(wire)+int(laneCount)*maxPieceBytes)
 			if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 				return
 			}

@@ -41,6 +41,8 @@ type link struct {
 	stranger atomic.Bool
 	// readAt is how long after greeted the newest bytes of an unfinished message came, or 0.
 	readAt atomic.Int64
+	// hoardsSince is when its unfinished messages grew past strangerAllowanceBytes, or nil.
+	hoardsSince atomic.Pointer[time.Time]
 	// pause is how long the reader rests after the message that it is handling.
 	pause atomic.Int64
 
@@ -193,12 +195,13 @@ func (l *link) sealBatch() error {
 }
 
 func (l *link) onRead(count int) {
-	l.readAt.Store(int64(time.Since(l.greeted)))
+	l.setReadAt(max(time.Since(l.greeted), 1))
 	l.payForRead(count)
 }
 
 // receiveAll reads until the link ends, and returns why it did.
 func (l *link) receiveAll(handler Handler) error {
+	defer l.setReadAt(0)
 	for {
 		f, err := l.frames.next()
 		if err == nil {
@@ -207,9 +210,8 @@ func (l *link) receiveAll(handler Handler) error {
 		if err != nil {
 			return err
 		}
-		if l.pulse.hear(); l.frames.held.Load() == 0 {
-			l.readAt.Store(0)
-		}
+		l.pulse.hear()
+		l.noteUnfinished()
 		switch {
 		case f.kind == kindPing:
 			l.pong(f.number)

@@ -69,8 +69,8 @@ type Mesh struct {
 	log      *quietLog
 	counters counters
 	dialTCP  func(_ context.Context, _ *net.Dialer, network, address string, silent int) (_ net.Conn, addresses int, _ error)
-	// passedOn counts the connections to lodgers.
-	passedOn atomic.Int32
+	// passedOn counts the connections to lodgers, and arriving the links with a message that is partly here.
+	passedOn, arriving atomic.Int32
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -192,19 +192,6 @@ const AckDelay = 50 * time.Millisecond
 func (m *Mesh) IsStalled(id ID) bool {
 	l := m.link(id)
 	return l == nil || l.socket.unanswered.isStalled(l.socket.raw)
-}
-
-// arrivingGap is the longest between two packets of a message that is still coming, on a thin link that many share.
-const arrivingGap = 200 * time.Millisecond
-
-// IsArriving reports whether a message of id is partly here, and its bytes are still coming. That tells a full link from a silent peer.
-func (m *Mesh) IsArriving(id ID) bool {
-	l := m.link(id)
-	if l == nil {
-		return false
-	}
-	readAt := time.Duration(l.readAt.Load())
-	return readAt != 0 && time.Since(l.greeted) < readAt+arrivingGap
 }
 
 // Nearby is a difference between round trips that is too small to choose a peer by.
