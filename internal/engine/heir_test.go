@@ -13,7 +13,7 @@ import (
 func heirsParts(t *testing.T) (c *cluster, heir *member, parts []wire.BlockPart) {
 	twin := newCluster(t, 4)
 	at := chain.Position{Height: 5}
-	twin.loses = func(l letter, m *wire.Message) bool {
+	twin.loses = func(_ letter, m *wire.Message) bool {
 		if m.Part != nil && m.Part.Position == at && int(m.Part.Number) == len(parts) {
 			parts = append(parts, *m.Part)
 		}

@@ -212,7 +212,7 @@ func TestOnlyTheNewestQuestionsStayOpen(t *testing.T) {
 	}
 	c.letters = nil
 	require.NoError(t, m.hear(others[0], &wire.Message{Certificate: c.certify(chain.Statement{Kind: chain.KindSkip, Position: firstRound}, others...)}))
-	require.ElementsMatch(t, others[len(others)-8:], m.receivers(holdsCertificate))
+	require.ElementsMatch(t, others[len(others)-4:], m.receivers(holdsCertificate))
 }
 
 func TestAStallIsNoCauseToAskEveryone(t *testing.T) {
@@ -326,7 +326,7 @@ func TestRepeatedSkipsLeaveOnlyTheNewestQuestionsOpen(t *testing.T) {
 	}
 	c.letters = nil
 	require.NoError(t, m.hear(others[0], &wire.Message{Certificate: c.certify(skip, others...)}))
-	require.ElementsMatch(t, stuck[len(stuck)-8:], m.receivers(holdsCertificate))
+	require.ElementsMatch(t, stuck[len(stuck)-4:], m.receivers(holdsCertificate))
 }
 
 func TestANodeThatIsBehindOnAnIdleLinkDoesNotAskEveryoneToSpareIt(t *testing.T) {

@@ -142,7 +142,7 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 	}
 	l.queue.Fill(pool)
 	l.accrue(m, alarm.Now)
-	tapered := l.tapered(m.Due - alarm.Now)
+	tapered := l.tapered(m, alarm.Now)
 	l.part = min(l.part, max(tapered, largePart))
 	nearsEnd := alarm.Reached(m.Due - closingLead)
 	fresh, backlog := l.split(l.usable(nearsEnd))
@@ -188,9 +188,14 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 	return cut, true
 }
 
-// tapered is a size of part that is small at both ends of a block, since nobody can check or run any of a part before it is whole.
-func (l *Leader) tapered(left time.Duration) int {
-	return int(time.Duration(l.bytes) * left / l.pace.Period() / 4)
+// tapered is a size of part that is small at both ends of a block, since nobody can check or run any of a part before it is
+// whole. That matters only while blocks keep validators busy.
+func (l *Leader) tapered(m Moment, now time.Duration) int {
+	period := l.pace.Period()
+	if m.Work(0) < period/4 {
+		return largestPart
+	}
+	return int(time.Duration(l.bytes) * (m.Due - now) / period / 4)
 }
 
 // graceForChecks is how long a block that is due waits for what came in time and is being checked. Whatever
