@@ -147,15 +147,17 @@ func (s *Search) nextOutsiders(except []*peerset.Peer) (few []*peerset.Peer) {
 func (s *Search) nextHolder(now time.Duration) *peerset.Peer {
 	h, f := s.height, &s.fetch
 	certificate := h.Certified(f.hash)
+	// A leader that has kept a part from this node would keep the whole too.
+	withholds := func(p *peerset.Peer) bool { return p.Seat == h.Leader() && h.Round.Block.Stream().IsWithheld() }
 	holds := func(p *peerset.Peer) bool {
-		if p.Seat < 0 || slices.Contains(f.asked, p) {
+		if p.Seat < 0 || slices.Contains(f.asked, p) || withholds(p) {
 			return false
 		}
 		_, committed := h.Tally.Vote(h.Committed, p.Seat)
 		return f.isUrgent && committed || certificate != nil && certificate.Has(p.Seat) || p.Claimed > h.Number
 	}
 	// A collector makes certificates of a block that it may lack itself. To ask it in vain would pass for a thin link.
-	if teller := h.Teller; teller != nil && f.tries == 0 && !f.isUrgent && (holds(teller) || !h.Round.Route.Collects(teller.Seat)) {
+	if teller := h.Teller; teller != nil && f.tries == 0 && !f.isUrgent && !withholds(teller) && (holds(teller) || !h.Round.Route.Collects(teller.Seat)) {
 		return teller
 	}
 	if f.tries%2 == 0 {
