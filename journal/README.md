@@ -60,6 +60,9 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 | [catch-up-pace](catch-up-pace.md) | A node that is behind asks validators and strangers in two lanes, each with a budget of bytes |
 | [lateness-makes-no-traffic](lateness-makes-no-traffic.md) | Waits grow to fit the path, and no question follows an unanswered one |
 | [one-peer-protocol](one-peer-protocol.md) | One peer protocol |
+| [cheap-spreading](cheap-spreading.md) | Spreading 150,000 payments a second |
+| [helpers-by-power](helpers-by-power.md) | Helpers, when most seats withhold |
+| [messages-without-news](messages-without-news.md) | What an idle ledger's messages cost |
 
 ### Overload and recovery
 

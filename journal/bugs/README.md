@@ -401,3 +401,4 @@ Each file here is listed once. Most are fixed. The manual lists those that are [
 - [tab-account-loses-funds](tab-account-loses-funds.md)
 - [tab-fills-without-state](tab-fills-without-state.md)
 - [unwatched-record-is-trusted](unwatched-record-is-trusted.md)
+- [block-asked-of-its-withholder](block-asked-of-its-withholder.md)

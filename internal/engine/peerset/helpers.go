@@ -72,7 +72,7 @@ func (s *Set) Helpers(candidates []int, now time.Duration) Helpers {
 // withoutDoubted leaves out the most doubted, up to a third of the power. More than that cannot be faulty, so the other doubts are false.
 func (s *Set) withoutDoubted(seats []int, now time.Duration) []int {
 	doubted := slices.DeleteFunc(slices.Clone(seats), func(seat int) bool { return s.IsTrusted(seat, now) })
-	slices.SortStableFunc(doubted, func(a, b int) int { return cmp.Compare(s.doubtOf(b, now), s.doubtOf(a, now)) })
+	slices.SortStableFunc(doubted, func(a, b int) int { return cmp.Compare(s.records.doubtOf(b, now), s.records.doubtOf(a, now)) })
 	isOut, power := make([]bool, s.members.Len()), uint64(0)
 	for _, seat := range doubted {
 		if more := power + s.members.Members()[seat].Power; !s.members.IsOverThird(more) {

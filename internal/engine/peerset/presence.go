@@ -33,7 +33,7 @@ func (s *Set) Trails(seat int) bool {
 
 // NoteAttendance takes the sorted names that the newest block leaves out. Everyone else has caught up.
 func (s *Set) NoteAttendance(absent []string) {
-	s.excuse(absent)
+	s.records.excuse(s.members, absent)
 	for _, p := range s.all {
 		if p.trails && p.Seat >= 0 {
 			_, isAbsent := slices.BinarySearch(absent, s.members.Members()[p.Seat].Name)

@@ -17,6 +17,9 @@ type record struct {
 	suspectUntil time.Duration
 }
 
+// records are by seat.
+type records []record
+
 // A Chore is the news that a helper has or has not done its part.
 type Chore struct {
 	Seat int
@@ -46,7 +49,7 @@ func (s *Set) Judge(chores []Chore, now time.Duration) {
 			continue
 		}
 		r := &s.records[chore.Seat]
-		r.doubt, r.doubtedAt = s.doubtOf(chore.Seat, now), now
+		r.doubt, r.doubtedAt = s.records.doubtOf(chore.Seat, now), now
 		power := members[chore.Seat].Power
 		weight := min(float64(cmp.Or(chore.LeaderPower, power))/float64(power), 1)
 		switch {
@@ -60,32 +63,32 @@ func (s *Set) Judge(chores []Chore, now time.Duration) {
 	}
 }
 
-func (s *Set) doubtOf(seat int, now time.Duration) float64 {
-	r := &s.records[seat]
+func (all records) doubtOf(seat int, now time.Duration) float64 {
+	r := &all[seat]
 	return max(r.doubt-float64(now-r.doubtedAt)/float64(doubtFades), 0)
 }
 
 // IsTrusted reports whether a seat has not lately failed as a helper.
 func (s *Set) IsTrusted(seat int, now time.Duration) bool {
-	return seat >= len(s.records) || s.doubtOf(seat, now) < mostDoubt
+	return seat >= len(s.records) || s.records.doubtOf(seat, now) < mostDoubt
 }
 
 // excuse takes the names that a block leaves out. Those were down or cut off, which says nothing of the other helpers.
-func (s *Set) excuse(absent []string) {
+func (all records) excuse(members *chain.Set, absent []string) {
 	for _, name := range absent {
-		if seat, isMember := s.members.ByName(name); isMember {
-			s.records[seat].suspectUntil = 0
+		if seat, isMember := members.ByName(name); isMember {
+			all[seat].suspectUntil = 0
 		}
 	}
 }
 
-// keepRecords moves the records to the seats of the next set.
-func (s *Set) keepRecords(next *chain.Set) {
-	kept := make([]record, next.Len())
-	for seat, r := range s.records {
-		if moved, stays := next.ByName(s.members.Members()[seat].Name); stays {
+// moved returns the records by the seats of the next set.
+func (all records) moved(members, next *chain.Set) records {
+	kept := make(records, next.Len())
+	for seat, r := range all {
+		if moved, stays := next.ByName(members.Members()[seat].Name); stays {
 			kept[moved] = r
 		}
 	}
-	s.records = kept
+	return kept
 }

@@ -51,32 +51,24 @@ func lostPace(t *testing.T) func(Exam) string {
 }
 
 // breachOfSeed plays a random exam without its faults, and then with them.
-// While none breaks the bound, so many later seeds play the same network.
-func breachOfSeed(t *testing.T, seed uint64, later int) (broken string) {
+func breachOfSeed(t *testing.T, seed uint64) (broken string) {
 	if testing.Short() {
 		t.Skip("the seed takes several seconds")
 	}
 	t.Parallel()
 	x := DrawExam(seed)
 	require.NoError(t, x.Settle())
-	for range 1 + later {
-		for _, faults := range []*schedule.Schedule{must(schedule.Parse("phase faults 40s")), x.Schedule} {
-			if broken == "" {
-				broken = x.sit(t, x.withEnding(faults, settleSpan)).waits(new(Verdict))
-			}
+	for _, faults := range []*schedule.Schedule{must(schedule.Parse("phase faults 40s")), x.Schedule} {
+		if broken == "" {
+			broken = x.sit(t, x.withEnding(faults, settleSpan)).waits(new(Verdict))
 		}
-		x.Seed++
 	}
 	return broken
 }
 
-func TestASuddenLoadOnOneCoreKeepsWaits(t *testing.T) { require.Empty(t, breachOfSeed(t, 105, 0)) }
+func TestASuddenLoadOnOneCoreKeepsWaits(t *testing.T) { require.Empty(t, breachOfSeed(t, 105)) }
 
-// Any change that reorders events may let this seed pass, so later ones stand in.
-func TestTheProbeOfARandomExamKeepsWaits(t *testing.T) {
-	broken := breachOfSeed(t, 30113, 11)
-	knownbug.Expect(t, "known-04-sudden-load-waits", func(t require.TestingT) { require.Empty(t, broken) })
-}
+func TestTheProbeOfARandomExamKeepsWaits(t *testing.T) { require.Empty(t, breachOfSeed(t, 30113)) }
 
 // Most seeds of this exam keep the bound, so later ones stand in if a change reorders the events of its own.
 func TestABurstAcrossACutKeepsWaits(t *testing.T) {
