@@ -58,6 +58,8 @@ type Window struct {
 	unused float64
 	// most is the rate that one block may have, whatever the shares.
 	most Rate
+	// mostTerm names what set that, and offeredTerm what set the offer.
+	mostTerm, offeredTerm string
 	// offered is this node's newest offer.
 	offered Rate
 	// mostOffered is the largest offer that a leader may still go by.
@@ -135,6 +137,7 @@ func (w *Window) offer(bytes int, span time.Duration) Rate {
 	}
 	w.offered, w.stale = Rate(min(w.steady+w.unused/period.Seconds(), float64(w.most))), true
 	w.mostOffered = max(w.mostOffered, w.offered)
+	w.nameTerms(byCores, w.peak.current*mostWorking*unhindered)
 	return w.offered
 }
 

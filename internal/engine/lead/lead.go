@@ -117,6 +117,25 @@ func (l *Leader) Spare(unchecked int) int {
 	return max(l.window-l.bytes-l.queue.Fresh.Bytes()-unchecked, 0)
 }
 
+// Bound names what has kept the block from being larger. limit is the name of what set its window.
+func (l *Leader) Bound(limit string, unchecked int) string {
+	isNear := func(most int) bool { return l.bytes >= most-most/16 }
+	switch {
+	case l.queue.Bytes()+unchecked == 0:
+		return "no more waited"
+	case isNear(l.window):
+		return limit
+	case isNear(l.proven):
+		return "the leader's unproven uplink"
+	case l.room < l.queue.Bytes():
+		return "time to send"
+	case l.queue.Bytes() == 0:
+		return "time to check"
+	default:
+		return "no more waited"
+	}
+}
+
 // NeededAt returns when the leader will next want all that has reached it.
 func (l *Leader) NeededAt(m Moment) time.Duration {
 	switch {

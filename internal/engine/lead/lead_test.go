@@ -210,3 +210,31 @@ func TestABacklogOfSmallTransactionsLeavesMostThinBlocksToALargeOne(t *testing.T
 	require.InDelta(t, thinTurns-thinTurns/shares, taken[0], 1)
 	require.Equal(t, 40*(thinTurns-taken[0]), taken[1])
 }
+
+func TestALeaderNamesWhatBoundedItsBlock(t *testing.T) {
+	const window = 1000_000
+	for want, c := range map[string]struct {
+		waiting, proven, unchecked int
+		begunAt                    time.Duration
+	}{
+		"no more waited":               {waiting: 100},
+		"the window":                   {waiting: 2000},
+		"the leader's unproven uplink": {waiting: 2000, proven: window / 4},
+		"time to send":                 {waiting: 2000, begunAt: time.Second},
+		"time to check":                {waiting: 100, unchecked: 1000},
+	} {
+		p, pool := pace.New(), mempool.New(64<<20, 0)
+		p.SetInterval(time.Second)
+		for i := range c.waiting {
+			tx := &chain.Tx{Raw: make([]byte, 1000)}
+			binary.BigEndian.PutUint32(tx.ID[:], uint32(i))
+			require.NoError(t, pool.Add(&mempool.Entry{Tx: tx}, mempool.Ledger{Saved: func(chain.TxID) bool { return false }}))
+		}
+		leader, m := New(p, c.begunAt), Moment{Due: time.Second, Window: window, Proven: c.proven, Work: instant, Sending: instant, Part: largestPart}
+		for now := c.begunAt; !leader.Ended(); now += time.Millisecond {
+			alarm := pace.NewAlarm(now)
+			leader.Next(pool, m, &alarm)
+		}
+		require.Equal(t, want, leader.Bound("the window", c.unchecked))
+	}
+}

@@ -160,6 +160,9 @@ func (p *Proposer) Advance(h *height.Height, alarm *pace.Alarm) bool {
 	} else if quickAt != pace.Never {
 		cut.Haste = max(cut.Haste, spread.Late)
 	}
+	if cut.Ends {
+		t.Block.Trace.Bound = p.bound(h, t, isQuick)
+	}
 	p.dealCut(h, t, cut, isQuick)
 	if p.Window.Raise(h.RoundStart(), alarm.Now); cut.Ends {
 		if t.End(); isQuick || t.Place > 0 {
@@ -167,6 +170,18 @@ func (p *Proposer) Advance(h *height.Height, alarm *pace.Alarm) bool {
 		}
 	}
 	return true
+}
+
+// bound names, for the trace, what has kept a block that ends now from being larger.
+func (p *Proposer) bound(h *height.Height, t ahead.Target, isQuick bool) string {
+	switch {
+	case isQuick:
+		return "a quick block"
+	case p.makesOnlyEmptyBlocks(h):
+		return "failed rounds"
+	default:
+		return t.Lead.Bound(p.Window.Limit(h.Failed), p.Checker.FreshBytes())
+	}
 }
 
 // greet goes before any part that helpers bring long before the proposal. Whoever has such a part alone takes its link for cut.
