@@ -161,7 +161,7 @@ func (p *Proposer) Advance(h *height.Height, alarm *pace.Alarm) bool {
 		cut.Haste = max(cut.Haste, spread.Late)
 	}
 	if cut.Ends {
-		t.Block.Trace.Bound = p.bound(h, t, isQuick)
+		t.Trace.Bound = p.bound(h, t, isQuick)
 	}
 	p.dealCut(h, t, cut, isQuick)
 	if p.Window.Raise(h.RoundStart(), alarm.Now); cut.Ends {
