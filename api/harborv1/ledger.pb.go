@@ -957,7 +957,7 @@ type Progress struct {
 	Receipts []*Receipts `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// Ids that are in no block, and that no block can hold any more.
 	Expired []string `protobuf:"bytes,5,rep,name=expired,proto3" json:"expired,omitempty"`
-	// Ids that are past their expiry, when this node lacks blocks that could hold them.
+	// Ids that have expired or are not in the pool, when this node lacks blocks that could hold them.
 	Unknown []string `protobuf:"bytes,6,rep,name=unknown,proto3" json:"unknown,omitempty"`
 	// Of the node's newest final block.
 	Height uint64 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`

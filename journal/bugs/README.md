@@ -402,3 +402,4 @@ Each file here is listed once. Most are fixed. The manual lists those that are [
 - [tab-fills-without-state](tab-fills-without-state.md)
 - [unwatched-record-is-trusted](unwatched-record-is-trusted.md)
 - [block-asked-of-its-withholder](block-asked-of-its-withholder.md)
+- [saved-is-called-dropped](saved-is-called-dropped.md)

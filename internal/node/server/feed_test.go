@@ -56,3 +56,18 @@ func TestCallIsToldOfATransactionThatLeftThePool(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, engine.RefusedAfter, progress.Refusals[0].Code)
 }
+
+func TestANodeThatLacksASavedTransactionsBlockDoesNotCallItDropped(t *testing.T) {
+	s := serve(t, "quill")
+	tx := s.payment(bob, 1, time.Minute)
+	s.save(tx)
+	s.pass(3 * chain.Second)
+	fromSnapshot := serveNode(t, s.network, s.network.NewNode("quill", s.node.Blocks().Last()))
+	stream, err := fromSnapshot.Watch(t.Context(), &harborv1.WatchRequest{Transactions: [][]byte{tx.Raw}})
+	require.NoError(t, err)
+	require.Len(t, next(t, stream).Accepted, 1)
+	s.pass(chain.Second)
+	progress := next(t, stream)
+	require.Empty(t, progress.Dropped)
+	require.Equal(t, []string{tx.ID.String()}, progress.Unknown)
+}

@@ -29,6 +29,8 @@ type outcome struct {
 	index  uint32
 	// status is api.StatusExpired, api.StatusUnknown or statusDropped if there is no height.
 	status string
+	// lacksBlocks means that one which the node does not hold may have saved it, so statusDropped is reported as unknown.
+	lacksBlocks bool
 	// wasPooled is the claim that it ends.
 	wasPooled bool
 }
@@ -111,7 +113,7 @@ func (h *hub) watch(ctx context.Context, w *watcher, admissions []engine.Admissi
 		if h.node.Pending(id) {
 			continue
 		}
-		if err := h.lookups.doTimed(ctx, func() error { h.search(id); return nil }); err != nil {
+		if err := h.lookups.doTimed(ctx, func() error { h.search(id, false); return nil }); err != nil {
 			return err
 		}
 	}
@@ -145,7 +147,8 @@ func (h *hub) add(w *watcher, admissions []engine.Admission, named []chain.TxID)
 	return head.Height
 }
 
-// locate looks for a transaction in the store. It is false while a later block could still hold it.
+// locate looks for a transaction in the store. It is false while a later block could still hold it, and then
+// returns the outcome that holds if the pool lacks it too.
 func locate(node Node, id chain.TxID) (_ outcome, final bool) {
 	// The newest block is read first: the search then covers every block up to it. While a node
 	// replays its log after a restart, that block is the store's last and not yet the head.
@@ -157,26 +160,26 @@ func locate(node Node, id chain.TxID) (_ outcome, final bool) {
 		}
 	}
 	height, index, err := blocks.Find(id)
+	isAbsent := errors.Is(err, blockstore.ErrAbsent) && newest <= blocks.Last()
 	switch {
 	case err == nil:
 		return outcome{id: id, height: height, index: index}, true
 	case newest == 0 || now <= id.Expiry():
-		return outcome{}, false
-	case errors.Is(err, blockstore.ErrAbsent) && newest <= blocks.Last():
+		return outcome{id: id, status: statusDropped, lacksBlocks: !isAbsent}, false
+	case isAbsent:
 		return outcome{id: id, status: api.StatusExpired}, true
 	}
 	return outcome{id: id, status: api.StatusUnknown}, true
 }
 
-// search tells what the store knows of an id, and reports whether that is final.
-func (h *hub) search(id chain.TxID) bool {
+// search tells what the store knows of an id, if that is final or the pool should have held it and does not.
+func (h *hub) search(id chain.TxID, hasLeftPool bool) {
 	found, final := locate(h.node, id)
-	if final {
+	if final || hasLeftPool {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.ids.tell(found)
 	}
-	return final
 }
 
 // A condition is what every Progress says of the node. The zero value is well.
@@ -257,11 +260,9 @@ func (h *hub) settle(now chain.Time, newBlock <-chan struct{}) {
 	for _, id := range h.unsettled(now) {
 		// The pool is read first, since a transaction reaches the store before it leaves the pool.
 		if id.Expiry() < now {
-			h.search(id)
-		} else if !h.node.Pending(id) && !h.search(id) {
-			h.mu.Lock()
-			h.ids.tell(outcome{id: id, status: statusDropped})
-			h.mu.Unlock()
+			h.search(id, false)
+		} else if !h.node.Pending(id) {
+			h.search(id, true)
 		}
 		select {
 		case <-newBlock:

@@ -24,7 +24,11 @@ func (s *service) report(ctx context.Context, progress *harborv1.Progress, news 
 		case api.StatusUnknown:
 			progress.Unknown = append(progress.Unknown, o.id.String())
 		case statusDropped:
-			progress.Dropped = append(progress.Dropped, o.id.String())
+			if o.lacksBlocks {
+				progress.Unknown = append(progress.Unknown, o.id.String())
+			} else {
+				progress.Dropped = append(progress.Dropped, o.id.String())
+			}
 		default:
 			if indexes = append(indexes, o.index); i+1 < len(news) && news[i+1].height == o.height {
 				continue

@@ -588,7 +588,7 @@ export type Progress = Message<"harbor.v1.Progress"> & {
   expired: string[];
 
   /**
-   * Ids that are past their expiry, when this node lacks blocks that could hold them.
+   * Ids that have expired or are not in the pool, when this node lacks blocks that could hold them.
    *
    * @generated from field: repeated string unknown = 6;
    */
