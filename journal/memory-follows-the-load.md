@@ -21,6 +21,8 @@ A calm node must stay as small as it was, and 13 or 200 busy ones must not toget
 A collection costs about the same however much it frees. So a process gets room for four seconds of its garbage, less the 16 MiB a second that a calm ledger stays under, and at most 2 GiB.
 It may take half of what is spare, times its share of the machine's cores. Those shares add up to one at most, so processes need not know of each other.
 
+Only 8 KiB of garbage counts for each transaction that blocks save, by the blocks' own times. At first all garbage counted, and [callers earned room with bad calls](bugs/callers-earn-room-for-garbage.md).
+
 | One validator on three cores | Cores before | After | Peak memory before | After |
 | --- | --- | --- | --- | --- |
 | 2,000 tx/s | 0.17 | 0.17 | 189 MiB | 179 MiB |

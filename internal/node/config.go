@@ -68,6 +68,8 @@ type Config struct {
 	FirstStates string
 	// Machine, if set, takes how many cores the ledger uses, and returns what else uses its machine.
 	Machine func(used float64) flow.Machine
+	// OnSaved, if set, is shown each block that the node saves or replays, one at a time. It must not wait.
+	OnSaved func(*chain.Header)
 	Blocked []chain.PublicKey
 	Log     *slog.Logger
 

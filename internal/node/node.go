@@ -145,6 +145,9 @@ func (n *Node) onFinal(final engine.Final) {
 	n.newest.Store(final.Head)
 	n.head.raise()
 	n.metrics.observe(final)
+	if n.config.OnSaved != nil {
+		n.config.OnSaved(final.Head.Header)
+	}
 	// A state that came whole, as a snapshot, has no record.
 	if final.Trace.Height > 0 {
 		n.trace.Add(final.Trace)

@@ -380,6 +380,7 @@ Each file here is listed once. Most are fixed. The manual lists those that are [
 - [accept-names-other-ledger](accept-names-other-ledger.md)
 - [asset-show-asks-for-version-six](asset-show-asks-for-version-six.md)
 - [batch-drops-memo-column](batch-drops-memo-column.md)
+- [callers-earn-room-for-garbage](callers-earn-room-for-garbage.md)
 - [deleted-homes-leave-memos](deleted-homes-leave-memos.md)
 - [explorer-rows-do-not-add-up](explorer-rows-do-not-add-up.md)
 - [hidden-boot-id-skips-wait](hidden-boot-id-skips-wait.md)

@@ -6,10 +6,12 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"harbor/chain"
 	"harbor/internal/memlimit"
 )
 
@@ -22,22 +24,44 @@ const (
 )
 
 // A collection costs about the same however much it frees. So a busy process also gets room for the garbage of busySeconds,
-// beyond the calmGarbage a second that 2,000 payments stay under. See journal/memory-follows-the-load.md.
+// beyond the calmGarbage a second that 2,000 payments stay under. Callers and peers can make garbage for free, so only
+// garbagePerTx counts for each transaction that blocks save. See journal/memory-follows-the-load.md.
 const (
-	busySeconds = 4
-	calmGarbage = 16 << 20
-	mostBusy    = 2 << 30
+	busySeconds  = 4
+	calmGarbage  = 16 << 20
+	garbagePerTx = 8 << 10
+	mostBusy     = 2 << 30
 )
 
 // keepHeadroom adjusts this process's collector after each collection, never below its first setting.
-var keepHeadroom = sync.OnceFunc(func() {
+// It returns the meter to which a node shows its blocks.
+var keepHeadroom = sync.OnceValue(func() *txMeter {
+	saved := new(txMeter)
 	if least := int(readMetric("/gc/gogc:percent")); least > 0 {
-		(&collector{least: least, last: readUse()}).adjust()
+		(&collector{least: least, saved: saved, last: readUse()}).adjust()
 	}
+	return saved
 })
+
+// A txMeter goes by the blocks' own times, so a calm ledger stays small while it catches up.
+type txMeter struct {
+	perSecond atomic.Uint64
+	// txs counts those of the blocks after since.
+	since chain.Time
+	txs   uint64
+}
+
+func (m *txMeter) count(header *chain.Header) {
+	m.txs += uint64(header.TxCount)
+	if span := header.Time.Since(m.since); span >= chain.Second/2 {
+		m.perSecond.Store(m.txs * uint64(chain.Second) / uint64(span))
+		m.since, m.txs = header.Time, 0
+	}
+}
 
 type collector struct {
 	least int
+	saved *txMeter
 	last  use
 	// busy is the headroom that the load has earned.
 	busy uint64
@@ -60,7 +84,7 @@ func readUse() use {
 func (c *collector) adjust() {
 	// A block's garbage comes in a burst, so a rate needs a second.
 	if now := readUse(); now.at.Sub(c.last.at) >= time.Second {
-		c.busy, c.last = busyHeadroom(c.last, now, runtime.NumCPU(), memlimit.Spare), now
+		c.busy, c.last = busyHeadroom(c.last, now, c.saved.perSecond.Load(), runtime.NumCPU(), memlimit.Spare), now
 	}
 	// A ledger's nodes allocate alike. Without a little chance they would all collect during the same block, and no quorum would be free.
 	percent := gcPercent(c.least, readMetric("/gc/heap/live:bytes"), c.busy)
@@ -70,9 +94,10 @@ func (c *collector) adjust() {
 }
 
 // busyHeadroom shares half of the spare memory as the cores are shared, so any number of processes can ask at once.
-func busyHeadroom(from, to use, cores int, spare func() uint64) uint64 {
+func busyHeadroom(from, to use, txsPerSecond uint64, cores int, spare func() uint64) uint64 {
 	span := to.at.Sub(from.at).Seconds()
-	wanted := ((float64(to.garbage)-float64(from.garbage))/span - calmGarbage) * busySeconds
+	garbage := (float64(to.garbage) - float64(from.garbage)) / span
+	wanted := (min(garbage, float64(txsPerSecond)*garbagePerTx) - calmGarbage) * busySeconds
 	if wanted <= 0 {
 		return 0
 	}

@@ -21,12 +21,12 @@ import (
 
 // ServeSupervised is a node's process under a supervisor. It ends when the supervisor hangs up.
 func (s Site) ServeSupervised() error {
-	keepHeadroom()
+	saved := keepHeadroom()
 	parent, err := child.Parent()
 	if err != nil {
 		return err
 	}
-	if err = s.serve(parent); err != nil {
+	if err = s.serve(parent, saved); err != nil {
 		// If the supervisor has gone, only the log is left.
 		_ = parent.Send(notice{
 			Failure: err.Error(), LacksState: errors.Is(err, upkeep.ErrFirstState),
@@ -36,7 +36,7 @@ func (s Site) ServeSupervised() error {
 	return err
 }
 
-func (s Site) serve(parent *child.Link) error {
+func (s Site) serve(parent *child.Link, saved *txMeter) error {
 	var first order
 	if err := parent.Receive(&first); err != nil {
 		return err
@@ -63,7 +63,7 @@ func (s Site) serve(parent *child.Link) error {
 	s.guardModules(&config, &first)
 	cores := newCoreShare()
 	config.Blocked, config.Machine, config.Retired = first.Blocked, cores.describe, first.retirement()
-	config.HostRules = first.Rules
+	config.HostRules, config.OnSaved = first.Rules, saved.count
 	running, err := s.Start(config)
 	if err != nil {
 		return err

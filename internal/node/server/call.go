@@ -13,8 +13,8 @@ import (
 	"harbor/internal/budget"
 )
 
-// memoryBudget is all the memory that callers together can make a node hold. The collector adds half
-// again, which leaves a node room for its own work under 300 MiB. One answer at a time may pass it: a
+// memoryBudget is all the memory that callers together can make a node hold, beside the seats. At 2,000 transactions a second
+// the collector adds half again, which leaves a node room for its own work under 300 MiB. One answer at a time may pass it: a
 // whole block, if that takes more than half of the budget.
 const memoryBudget = 96 << 20
 
