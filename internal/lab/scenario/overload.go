@@ -22,7 +22,7 @@ import (
 
 var overload = &Scenario{
 	Name:    "overload",
-	Summary: "one sender floods a consumer with far more than its blocks can hold",
+	Summary: "one sender floods a consumer with more than it can take",
 	// The first third is left out, since a node's record of ids and its caches are still filling.
 	sizes:           Sizes{Validators: 4, Consumers: 1, Duration: 3 * chain.MaxTxLifetime.Std()},
 	leastValidators: 4,
@@ -34,9 +34,11 @@ var overload = &Scenario{
 }
 
 const (
-	// overloadInterval lowers a ledger's capacity until one machine can sign far more.
+	// overloadInterval lowers a ledger's capacity until one machine can sign more.
 	overloadInterval = 10 * chain.Second
-	overloadRate     = 2.5 * chain.MaxBlockTxs * float64(chain.Second) / float64(overloadInterval)
+	// overloadRate is five sixths of what the largest blocks hold, so it is the nodes' pools that must refuse.
+	// At three times as much, a busy machine sends the flood after it has expired, and the ledger stays idle.
+	overloadRate = 32_768.0
 	// From the flood's second third to its last, the peak of resident memory and the mean heap may grow so much.
 	// The heap is the steadier, and so shows a smaller leak.
 	residentRisePercent = 15
