@@ -91,7 +91,7 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 | [idle-blocks-and-restarts](idle-blocks-and-restarts.md) | Where an idle node's and a restart's time goes, and why pacing the dials did not help |
 | [old-stalls-retried](old-stalls-retried.md) | Two kinds of stall, tried again on real processes |
 | [one-steady-window](one-steady-window.md) | One steady window, and quotas in place of credit |
-| [what-bounds-a-block](what-bounds-a-block.md) | Leaders trace what bounded each block: a full host, a slow start, and a wait for a core that passes for a slow link |
+| [what-bounds-a-block](what-bounds-a-block.md) | Leaders trace what bounded each block: why a full host saves less, and why one ledger at its limit is still behind |
 
 ### Floods and budgets
 

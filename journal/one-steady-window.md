@@ -62,7 +62,7 @@ The new code filled 94% of the cores, and did not yet have the floor for several
 
 - **94% is too much for real cores.** Thirteen ledgers saved up to 40% more, but filled both cores and lost their pace. So the share stays at 88%, though the simulator prefers 94%. It has not been timed on a quiet machine.
 - **One ledger lost up to a fifth.** By reasoning, there are two causes. Its first two blocks are small, since growth needs proof, which leaves a queue. Refusals then raise the price, so the queue does not drain.
-  The floor for several cores answers the second, and [a later run](what-bounds-a-block.md) with it had a p99 of 1.8 s at 104,000. The first is open. An entry node could send more at once after a fresh trial of its link, as a leader does.
+  The floor for several cores answers the second, and [a later run](what-bounds-a-block.md) with it had a p99 of 1.8 s at 104,000, but still saved less at 156,000. The first is open. An entry node could send more at once after a fresh trial of its link, as a leader does.
 
 ## What was tried
 
