@@ -242,6 +242,7 @@ This folder has the design decisions. The bugs are in [a folder of their own](bu
 | [last-checks-of-050](last-checks-of-050.md) | What independent testers found in the last fixes of 0.5.0, and which were undone |
 | [a-cheap-load](a-cheap-load.md) | A load that costs a quarter as much, and an audit that keeps up |
 | [the-table-from-one-run](the-table-from-one-run.md) | Where the time goes, from one run's files |
+| [where-the-time-goes-on-one-machine](where-the-time-goes-on-one-machine.md) | Where the time goes after the pipeline's first changes |
 
 ### Testing and reviews
 

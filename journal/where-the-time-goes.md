@@ -1,6 +1,6 @@
 # Where the time goes at full size
 
-This is the first table, of release 0.5.0 (`103018a1`). A model ran it once, before any work on 0.6.0, to choose what to speed up. Later tables are in the entries of the changes that they follow.
+This is the first table, of release 0.5.0 (`103018a1`). A model ran it once, before any work on 0.6.0, to choose what to speed up. [The next table](where-the-time-goes-on-one-machine.md) follows the first changes.
 
 **The waits are at their floor only up to a tenth of what the machines could carry.** At twice the usual load the largest validators are full. One ledger alone stops with half of every machine idle.
 
