@@ -35,7 +35,7 @@ This is one run at `dd42415f`, with 12 cores of an Intel Xeon (Emerald Rapids) f
 
 | Stage of the median block | Half, 90% and the last, ms from its stamp | The first 90% spent |
 | --- | --- | --- |
-| Has the header and the body | 74, 77, 77 | 84 ms waiting for the leader to finish running it |
+| Has the header and the body | 74, 77, 77 | 84 ms waiting for the header |
 | Has run it | 98, 119, 119 | 37 ms computing |
 | Has signed its prepare | 104, 125, 125 | 5 ms flushing and signing |
 | Has both certificates | 126, 126, 126 | 13 ms waiting for votes |
