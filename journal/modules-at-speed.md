@@ -134,3 +134,7 @@ These runs too are from before the new window. The module of [the first bug](bug
 - The hard limit, at about 15,000 of these transactions a second. It is also the longest block that a module which turns hostile can make: 1.9 s as measured, and 3 s by the prices.
 - A validator that is far slower than the quorum, or has far fewer cores, can now fall behind a busy module, as it can behind a busy native ledger. The old limit covered any validator with three quarters of a core.
 - A node spends about 100 µs on a transaction, of which 48 are the module's machine code.
+
+## With the steady window
+
+The climb was run once more at `dd42415f`, after [the new window](one-steady-window.md), with three validators of three cores of an Intel Xeon (Emerald Rapids). It held 10,000 at a p99 of 1.14 s and 13,000 at 1.20 s, and broke at 16,000 with 1.74 s. The audit passed.
