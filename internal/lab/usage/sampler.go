@@ -56,10 +56,7 @@ func NewSampler(ctx context.Context, names []string, controls []supervisor.Contr
 	if err != nil {
 		return nil, err
 	}
-	var processor string
-	if all, err := fs.CPUInfo(); err == nil && len(all) > 0 {
-		processor = all[0].ModelName
-	}
+	processor := processorName(fs)
 	s := &Sampler{fs: fs}
 	for i, control := range controls {
 		s.Machines = append(s.Machines, Machine{Validator: names[i], Processor: processor, Prices: prices})

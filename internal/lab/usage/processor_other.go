@@ -1,0 +1,7 @@
+//go:build !linux
+
+package usage
+
+import "github.com/prometheus/procfs"
+
+func processorName(procfs.FS) string { return "" }
